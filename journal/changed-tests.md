@@ -467,6 +467,8 @@ A noisy function now gets [draws for a baseline](shifts.md), and its first resul
 | `optimize/test_objectives.py`, on a busier machine | The noisy case is refused, and goes on with `measured` | A noisy objective is no longer taken for a time |
 | `host/fixtures/snapshot.py`; `ring/test_noisy_outputs.py`, on a first log | Their runs have no baseline | They test the watch, with scores that they shift on purpose, or with an evaluation that never ends |
 | In `optimize`: the fixtures `files_come_and_go`, `data_wrong_for_a_moment` and `noisy_scratch_file`; `test_files_of_programs.py`, `test_code_of_programs.py` and `test_shifts_during_a_call.py` | Their counters skip draws | Their edits would fall into the baseline, and prove less |
+| `optimize/test_kept_files.py`; `ring/test_snapshots.py`, on the last release | Count no draws; the latter allows the first result twice | Draws are no needless repeats |
+| `optimize/test_whole_answers.py`, on a winner's weights; `test_listen.py`, on a setting | Begin with a point that scores alike everywhere | Their functions differ on purpose, and would be held before the part that they test |
 | `optimize/test_own_files_come_and_go.py`, `test_measured_violations.py` | What happened in the first evaluation happens in the second; there are 250 cases to use up | The first is made again, and draws use cases up |
 
 ## Records that wait for a repeat

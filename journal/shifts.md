@@ -10,14 +10,14 @@ The aims were: hold a machine within about 250 of its evaluations after a shift 
 
 ## The test
 
-Each machine draws one structure, and ranks each draw in a baseline of 24 to 64 earlier draws. It sums by how much the ranks exceed an allowance of 0.85, or 0.91 for the smallest baseline, as a CUSUM does.
+Each machine draws one structure, and ranks each draw in a baseline of 24 to 64 earlier draws. It sums by how much the ranks exceed an allowance of 0.88, or 0.91 for the smallest baseline, as a CUSUM does.
 A test ends as sound when the sum falls below its start, usually at the first draw, and as a shift after the worth of 30 draws beyond the whole baseline. It keeps no state between tests, so "the last sound test" has a plain meaning.
 
 | Option | Result |
 |---|---|
 | Means and standard errors | Not built. In an earlier model of 6,000 machines it held 1,171 sound ones under t3 noise, and 5,118 under lognormal noise |
 | A rank test against no shift at all, over eight windows, with a baseline that grows to 1,024 | Not built. In that model it finds 0.5 deviations after 8,600 evaluations. For the same reason it held 7% of machines that differ by 0.2, and 73% under an hourly drift of 0.3. It also needs a baseline that machines merge |
-| Ranks against an allowance | Chosen. It is blind to shifts under about 1.5 deviations, and that is what lets real machines go on |
+| Ranks against an allowance | Chosen. It is blind to shifts under about 1.7 deviations, and that is what lets real machines go on |
 
 The allowance must lie under 0.89. By Cantelli's inequality, that is the least chance that a draw which is shifted by three deviations beats an old one, under any noise. Gaussian noise gives 0.98.
 The smallest baseline misses that bound, since its own error is 0.06, but none of the six noises below comes near it.
@@ -26,15 +26,15 @@ The smallest baseline misses that bound, since its own error is 0.06, but none o
 
 `python -m studies.shifts` drives the product's `ShiftTest`. Each case is one run of 600 machines for three weeks, with 1.2 million evaluations and 21 restarts each. It has no ring; `tests/peer/test_shifts.py` checks the schedule in the simulator.
 
-Delays are of 1,000 shifts each, with a baseline of 64, and of 24 in brackets. A shift of two Gaussian deviations takes 229 evaluations, and with a baseline of 24 it is often missed.
+Delays are of 1,000 shifts each, with a baseline of 64, and of 24 in brackets. A shift of two Gaussian deviations takes 316 evaluations, and with a baseline of 24 it is often missed.
 
 | Noise | Evaluations from a shift of three deviations to the hold: median, 9 in 10 | Found by the test at a start or finish |
 |---|---|---|
-| normal | 142, 223 (147, 246) | 100.0% (100.0%) |
-| t3 | 139, 224 (151, 268) | 100.0% (97.7%) |
-| lognormal | 135, 221 (146, 255) | 100.0% (97.9%) |
+| normal | 144, 226 (147, 246) | 100.0% (100.0%) |
+| t3 | 142, 230 (151, 268) | 99.9% (97.7%) |
+| lognormal | 138, 222 (146, 255) | 100.0% (97.9%) |
 | coin | 126, 208 (132, 211) | 100.0% (100.0%) |
-| rare | 129, 215 (141, 229) | 100.0% (97.6%) |
+| rare | 129, 219 (141, 229) | 100.0% (97.6%) |
 | bimodal | 130, 210 (126, 209) | 100.0% (100.0%) |
 
 ## Who draws the baseline
@@ -71,4 +71,8 @@ A small change of a variable is below any test, and peers already saw it. A loca
 
 - The first version did not vouch for the inputs of a draw. A file that was wrong while the baseline was drawn would have held the run for good once it was restored. Draws now pass the same check of files as results, which also gives the better message.
 - Tests of the watch counted calls, and their edits moved into the baseline, where several still passed and proved less. Their counters now skip draws. Making the first results again also hid a clash of scratch files that a test had put into the first evaluation.
+- The allowance was 0.85 at first. An hourly drift with a deviation of 0.3 then held 3 of 600 machines, in its worst hours. 0.88 costs sensitivity below three deviations: a coin that shifts by two is found by 30% of the tests at a start, and was by 89%.
+- A test had no end if nothing in its baseline varied, so a run without noise whose measured objective was steady never finished.
+- Four evaluators draw at the finish, and the peer was done while one still ran. It was killed holding a user's lock. The finish now waits for it.
+- `start_from` drew the old baseline's structure in a space that had gained a parameter, and failed.
 - With eight evaluators, one of them drew while seven went on, and the hold came after 286 evaluations. All of them now join a test that has lasted four draws.

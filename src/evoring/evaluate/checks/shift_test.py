@@ -5,7 +5,7 @@ A draw's *rank* is the share of the baseline that it lies beyond, in one directi
 0.89 under any noise. The test sums by how much each rank exceeds an *allowance* between the two, as a CUSUM does, for
 each objective and direction. A sum that falls far enough is closed, and one that rises to `HOLD` is a shift.
 
-The allowance is that of a shift by about 1.5 standard deviations, so machines may differ or drift by a good part of
+The allowance is that of a shift by about 1.7 standard deviations, so machines may differ or drift by a good part of
 one. Ranks are bounded, so no outlier counts for more than any other draw. See journal/shifts.md.
 """
 
@@ -21,6 +21,7 @@ from evoring.model.search import ProblemSettings
 HOLD = 30.0  # so many draws, if each lies beyond the whole baseline
 FIRM = 8.0  # the head start of a test that must not miss a shift. It takes about four draws, and one without it 1.4
 SPEEDUP = 100.0  # a measured objective may be better by this factor, and worse by any
+MEASURED_ALLOWANCE = 0.75  # that factor is lenient enough
 
 Draw = tuple[float, ...]  # the objectives, or only the fitness
 
@@ -37,7 +38,7 @@ class ShiftTest:
         self.draws: list[Draw] = []
         self._problem, self._head_start = problem, head_start
         self._columns = [sorted(each) for each in zip(*baseline, strict=True)]
-        self.allowance = 0.75 + 0.8 / math.sqrt(len(baseline))  # a small baseline may be a lucky one
+        self.allowance = max(0.88, 0.75 + 0.8 / math.sqrt(len(baseline)))  # a small baseline may be a lucky one
         self._sums = dict.fromkeys(self._sides(), 0.0)
 
     @property
@@ -47,7 +48,8 @@ class ShiftTest:
     def add(self, draw: Draw) -> None:
         self.draws.append(draw)
         for side in list(self._sums):
-            self._sums[side] += (self._rank(draw, *side) - self.allowance) / (1 - self.allowance)
+            allowance = MEASURED_ALLOWANCE if side[2] else self.allowance
+            self._sums[side] += (self._rank(draw, *side) - allowance) / (1 - allowance)
             if self._sums[side] >= HOLD:
                 at, now = side[0], [each[side[0]] for each in self.draws]
                 self.shift = Shift(self._problem.objective_names[at], *map(statistics.median, (self._columns[at], now)))
