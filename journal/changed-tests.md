@@ -507,3 +507,10 @@ These changed because [every record is repeated](repeated-records.md), and margi
 
 A second model's scripted histories still passed in three ways, which `test_bounded_excuses.py` now plants: twice the budget, if all the waiting results were made within 10 s; 5.0 for 9.0 at the second rank; and an archive that lists nothing.
 One still passes P8: a best that has had no copy for minutes in a calm ring is excused if its finder's disk is then lost.
+
+## Tests that met a noisy run's winner
+
+| Test | Change | Why |
+|---|---|---|
+| `ring/test_history.py`, on `reevaluate` | Expects the winner in the export, not the advice to give `--reevaluations` | Its run now has one. `ring/test_winner.py` demands the advice of a run that has none |
+| `optimize/test_minimize.py`, on evaluating the leaders once | Counts the repeats of leaders, with the same bounds, where it counted all further calls | The baseline's draws and the caller's sample are further calls too |
