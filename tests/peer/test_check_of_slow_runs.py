@@ -25,8 +25,8 @@ def test_a_member_that_returns_in_another_environment_is_tested(ring, request, m
         request.getfixturevalue("very_slow")
     admit = admission.Admission.admit
 
-    def in_another_environment(own, worker, inputs):
-        return admit(own, worker, (inputs[0] + b"!" * bool(own._state.passes.hashes), *inputs[1:]))
+    def in_another_environment(own, worker, inputs, **named):
+        return admit(own, worker, (inputs[0] + b"!" * bool(own._state.passes.hashes), *inputs[1:]), **named)
 
     monkeypatch.setattr(admission.Admission, "admit", in_another_environment)
     run, stopped = ring(
