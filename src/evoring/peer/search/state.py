@@ -3,6 +3,7 @@
 Random state is not part of it. Each incarnation draws a new stream, so no stream is replayed after a rollback.
 """
 
+import itertools
 import math
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
@@ -140,10 +141,7 @@ class State:
         """All that it names. The spool names a result's until a commit has that."""
         while self._spooled and self._spooled[0][0] < committed_step:
             self._spooled.popleft()
-        # Copies do not wait for the weights of a record's parents, which a slow link may have no time for (P2).
-        parents = (parent for each in self.outbox.unrepeated.values() for parent in each.parents)
-        named = _by_bundle([*self._members(), *self._own(), *parents])
-        return [*named, *(bundle for _, bundle in self._spooled)]
+        return [*_by_bundle(self._members()), *_by_bundle(self._own()), *(bundle for _, bundle in self._spooled)]
 
     def owed(self) -> dict[Bundle, Record]:
         """The bundles that are part of this state (P2)."""
@@ -202,7 +200,8 @@ class State:
         return bool(back)
 
     def _members(self) -> list[Record]:
-        return [*self.islands.records.values(), *(each for child in self.children.values() for each in child.parents)]
+        parents = (each.parents for some in (self.children, self.outbox.unrepeated) for each in some.values())
+        return [*self.islands.records.values(), *itertools.chain.from_iterable(parents)]
 
     def _unrepeated(self) -> list[Record]:
         return [each.record for each in self.outbox.unrepeated.values()]
