@@ -43,11 +43,13 @@ Slower functions fit more rounds into one evaluation, and were not measured. Nor
 ## What went wrong on the way
 
 - **A peer's only worker took five evaluations.** The job that was under way gave a better record, after the first one's repeat had been queued. The record is now chosen once that job has ended.
-- **Islands fell 17 s behind on a narrow link,** against 12.5 s at most in eight seeds without repeats. I blamed the weights of the saved parents, and leaving those out changed nothing. Leaders' weights shared the link with a late first copy, which the delay had made likelier. They now yield to it, and six of those seeds give 8.5 to 12.5 s.
+- **Islands fell 17 s behind on a narrow link,** against 12.5 s at most in eight seeds without repeats. I blamed the weights of the saved parents, and leaving those out changed nothing, so they are copied again. Leaders' weights shared the link with a late first copy, which the delay had made likelier. They now yield to it, and six of those seeds give 8.5 to 12.5 s.
 - **After a restart every peer repeated its own record,** since the hub gave up at once on a repeat whose duration was unknown. The reference's time now stands in.
 - **A finish killed a repeat in the user's code,** and `status` took a slow repeat for a stall. Both now count it as work.
 - **Open: a finish on slow disks can take one more sync.** With syncs of 3 s and records until the stop, four seeds took 26.2 to 31.7 s, against 27.0 to 28.9 without repeats. Two were over P5's 30 s. The peers were done as early, so it is a later step; which one is not traced.
   `test_slow_finish.py` therefore runs without repeats, and the same scenario with them is [a known issue](../tests/known_issues/test_slow_ending.py).
+- **Open: with several objectives, a peer's repeats follow one another.** It first walked down its whole front by the first objective (random seed 914000061), and now takes one repeat for each objective. That is still too slow for P5 in `repeats-of-each-objective.toml` (seed 914000079). They should run side by side.
+- **Random scenarios:** of 249 from seed 913000000 with `--peers 1-12`, and 93 from 914000000 with `--peers 1-6`, five failed. Two are those above, and two were the checker's, about late records. In 913000205 a peer keeps 23 unnamed bundles, which is not traced.
 - **The small falcon's goodput** fell by up to 6.4 points in its worst 5 s, since the measure counts repeats as lost time. That test runs without them.
 
 ## Slow functions

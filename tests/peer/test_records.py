@@ -57,10 +57,11 @@ def test_a_slow_runs_first_results_refuse_a_wrong_newcomer_and_admit_a_right_one
 
 @pytest.mark.parametrize("slots", [1, 4])
 def test_a_fluke_just_above_the_best_gives_way_to_its_true_score(ring, slots):
-    flukes = []
+    flukes, seen = [], []
 
     def error(peer, time, fitness):
-        if flukes or time < 10 or fitness < 0.9:
+        seen.append(fitness)
+        if flukes or time < 10 or sum(each > fitness for each in seen) > 10:  # so its true score is a leader's
             return 0
         flukes.append(fitness)
         return 1.001 - fitness

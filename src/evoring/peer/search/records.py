@@ -178,7 +178,10 @@ class Records:
         due = [each for each in self._waiting.values() if not each.is_listed]
         if self._waiting and not due and self._is_ending() and not self._register.run_state.stop_asked:
             due = [each for each in self._waiting.values() if self._may_be_the_best(each.record)]
-        return max(due, key=lambda each: self._scores(each.record), default=None)
+        # The best in the first objective that has a record, so that each objective takes one repeat.
+        scores = [self._scores(each.record) for each in due]
+        at = next((at for at, bar in enumerate(self._bar()) if any(each[at : at + 1] > (bar,) for each in scores)), 0)
+        return max(due, key=lambda each: self._scores(each.record)[at:], default=None)
 
     def _release(self) -> None:
         """Posts those that are records no longer, and drops those that too many of this peer's own have outdone."""
