@@ -26,6 +26,20 @@ The smallest baseline misses that bound, since its own error is 0.06, but none o
 
 `python -m studies.shifts` drives the product's `ShiftTest`. Each case is one run of 600 machines for three weeks, with 1.2 million evaluations and 21 restarts each. It has no ring; `tests/peer/test_shifts.py` checks the schedule in the simulator.
 
+No machine was held in any of these 22 runs. The shares are those of the draws, with a baseline of 64, and of 24 in brackets.
+
+| Machines | Draws |
+|---|---|
+| Equal, with Gaussian, t3, lognormal, coin, rare or bimodal noise | 0.51 to 0.69% (0.50 to 0.72%) |
+| Noise up to three times the baseline's | 0.87% (0.85%) |
+| Each off by half a deviation | 0.78% (0.62%) |
+| Each off by a whole one | 1.00% (0.88%) |
+| A new offset each hour, with a deviation of 0.3 | 0.71% (0.64%) |
+| Measured times, on machines that differ up to 16 times | 0.51% (0.51%) |
+
+Each run has only one baseline, and an unlucky one is the real risk. Over 2,000 Gaussian baselines, Lundberg's bound on any false alarm in such a run averages 5e-19 (1e-8) for equal machines, and 6e-8 (6e-4) for machines that are off by half a deviation.
+It grows in proportion to the tests, so by 1,200 for evaluations so cheap that a machine is tested four times a second.
+
 Delays are of 1,000 shifts each, with a baseline of 64, and of 24 in brackets. A shift of two Gaussian deviations takes 316 evaluations, and with a baseline of 24 it is often missed.
 
 | Noise | Evaluations from a shift of three deviations to the hold: median, 9 in 10 | Found by the test at a start or finish |
