@@ -58,3 +58,14 @@ def test_a_drained_peer_waits_for_a_second_copy_of_its_own_islands(monkeypatch):
 def test_two_copies_in_one_zone_do_not_let_a_drained_peer_go(monkeypatch, is_remote):
     left_at, _ = drain(monkeypatch, DRAINED, lambda ctx: ctx.is_remote(DRAINED) == is_remote, sites=2, zones=True)
     assert left_at > HELD_UP_UNTIL_S
+
+
+@pytest.mark.parametrize("of", [OWNER, DRAINED])
+def test_nor_do_two_copies_on_one_machine(monkeypatch, of):
+    """Its three peers may have a single disk."""
+
+    def is_held_up(ctx):
+        return ctx.me != DRAINED and ctx.config.place_of(ctx.me).host != ctx.config.place_of(of).host
+
+    left_at, _ = drain(monkeypatch, of, is_held_up, hosts=2)
+    assert left_at > HELD_UP_UNTIL_S

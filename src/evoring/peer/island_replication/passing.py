@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import Manifest, Session
 from evoring.peer.island_replication.messages import Whole
-from evoring.peer.island_replication.precedence import SAFE_COPIES, urgent_holders
+from evoring.peer.island_replication.precedence import SAFE_COPIES, are_apart, urgent_holders
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.replication.keeper import Keeper
@@ -46,7 +46,7 @@ class PassedOn(Keeper[Copy, None]):
         current = [peer for peer in others if self._is_current(key, peer)]
         owner = [key[0]] * self._is_with_its_owner(key)
         willing = {*owner, *others} - self._unable(key)
-        return len(current) >= enough and members.span_two_zones([*owner, *current], willing)
+        return len(current) >= enough and are_apart(members, [*owner, *current], willing)
 
     def _others(self, key: Copy) -> list[int]:
         """A leaver also counts on the earlier holders that stay, so that no change of members undoes its work."""

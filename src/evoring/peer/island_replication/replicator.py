@@ -42,7 +42,7 @@ from evoring.peer.island_replication import witness
 from evoring.peer.island_replication.admission import Admission
 from evoring.peer.island_replication.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
 from evoring.peer.island_replication.messages import Delta, Holding, Whole, Withdraw
-from evoring.peer.island_replication.precedence import SAFE_COPIES, urgent_holders
+from evoring.peer.island_replication.precedence import SAFE_COPIES, are_apart, urgent_holders
 from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
@@ -303,8 +303,8 @@ class Replicator:
             peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
         ]
         members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
-        willing = (peer for peer in self.holders() if peer not in self._refusing)
-        return len(holders) >= min(SAFE_COPIES, len(heirs)) and members.span_two_zones(holders, willing)
+        willing = [peer for peer in self.holders() if peer not in self._refusing]
+        return len(holders) >= min(SAFE_COPIES, len(heirs)) and are_apart(members, holders, willing)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         """Serves the version that this holder is being offered, but no members that have died long since.
