@@ -38,7 +38,7 @@ def test_the_finished_archive_lacks_the_best_only_if_its_disks_were_lost(listed,
 
 @pytest.mark.parametrize(
     ("made", "every_s", "killed_after_s", "is_excused"),
-    [(3, 1, 100, True), (3, 1, 140, False), (300, 1, 1, False), (300, 0.2, 1, False)],
+    [(3, 1, 100, True), (3, 1, 140, False), (300, 1, 1, False), (300, 0.2, 1, False), (300, 0.03, 100, False)],
 )
 def test_a_full_disk_hides_few_results_from_the_budget_and_not_for_long(made, every_s, killed_after_s, is_excused):
     story = Story(stop=StopRules(evaluations=made), bundle_bytes=10**6)
@@ -51,3 +51,15 @@ def test_a_full_disk_hides_few_results_from_the_budget_and_not_for_long(made, ev
     story.launch(1001, 0)
     story.report(1002, 0, "resumed", {str(life): made}, state_time=killed)
     assert (f"of a budget of {made}" in story.evidence("P5")) != is_excused
+
+
+@pytest.mark.parametrize(("listed", "is_whole"), [((9.5, 9.0), True), ((9.5, 5.0), False), ((), False)])
+def test_nor_does_it_lack_a_later_rank_or_all_of_them(listed, is_whole):
+    story, ids = Story(archive_size=2), (OTHER[0], ID)
+    for id, fitness in ((OTHER[0], 9.5), (ID, 5.0), (ID, 9.0)):
+        story.evaluate(10 + fitness, 3, id, fitness)
+    story.event(50, 3, "finished", declared=True)
+    story.add(h.Mark(50.5, "audit"))
+    story.add(h.Listing(52, 3, tuple(zip(ids, listed, strict=False)), 0))
+    story.call(51, 3, "top", zip(ids, (9.5, 9.0), strict=True), exact_to=2, archived=ids)
+    assert ("as a leader after the finish" in story.evidence("P8")) != is_whole

@@ -61,7 +61,7 @@ def _unheard_from(facts: Facts, evaluation: Evaluation, process: Process) -> flo
     if facts.setup.bundle_bytes and facts.score(evaluation) > -inf:  # it counts only once its weights are synced
         full = facts.conditions.on(process.peer, evaluation.end, evaluation.end, "full_disk")
         until = min(max((each.end for each in full), default=evaluation.end), evaluation.end + REFUSED_S)
-        later = sum(evaluation.end + HEARD_S < each.end < until for each in process.evaluations) if full else 0
+        later = sum(evaluation.end < each.end < until for each in process.evaluations) if full else 0
         if later < QUEUED * facts.setup.slots_of(process.peer):  # or the peer has gone on, so the result did not wait
             stalled_s += until - evaluation.end
     return process.end if process.end < evaluation.end + HEARD_S + stalled_s else inf

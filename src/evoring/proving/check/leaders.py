@@ -74,18 +74,23 @@ def absent(facts: Facts, call: Call, results: list[Evaluation]) -> Iterator[Eval
 
 def _left_out_of_the_archive(facts: Facts, truth: "Truth") -> Iterator[Breach]:
     """At the finish the whole leaderboard is archived. The audit reads the weights of what is listed."""
-    listed = {id for listing in facts.history.all(Listing) for id, _ in listing.candidates}
+    listings = facts.history.all(Listing)
+    listed = dict(sorted((id, fitness * facts.sign) for each in listings for id, fitness in each.candidates))
+    is_read = bool(listed) or any(not each.unreachable for each in listings)
     for call in facts.answered("top"):
-        if not listed or not call.candidates or not facts.finished_at < facts.mark("audit") <= call.begin:
+        if not is_read or not call.candidates or not facts.finished_at < facts.mark("audit") <= call.begin:
             continue
         is_due = can_archive(facts, call)
         # The head is the best that the ring remembers (P4), even if every copy of that result is gone.
         head, best = call.candidates[0]
-        kept = (fitness for each in facts.history.all(Listing) for id, fitness in each.candidates if id == head)
-        is_absent = all(fitness * facts.sign < best * facts.sign for fitness in kept)
+        is_absent = listed.get(head, -inf) < best * facts.sign
         if is_absent and call.exact_to and not truth.may_be_lost(head, best, call):
             message = f"showed {head} as a leader after the finish, but the archive lacks its {best}"
             yield facts.breach(call.end, call.peer, message)
+        for id, fitness in call.candidates[1 : call.exact_to]:
+            if listed.get(id, inf) < fitness * facts.sign and not truth.may_be_lost(id, fitness, call):
+                message = f"showed {id} as a leader after the finish, but the archive lacks its {fitness}"
+                yield facts.breach(call.end, call.peer, message)
         leaders = [id for id, _ in call.candidates[: call.exact_to]][is_absent:]
         for id in [id for id in leaders if id not in listed or (is_due and id not in call.archived)][:1]:
             what = "archived" if id in listed else "listed"
