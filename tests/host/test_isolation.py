@@ -151,8 +151,38 @@ async def test_a_file_that_each_load_rewrites_outside_its_copy_is_in_no_score(ho
 async def test_an_ignored_file_is_absent_and_is_named_if_the_problem_needs_it(home):  # noqa: F811
     put(home / "notes", "2")
     with a_pool(home, ignore=("notes",)) as pool:
-        assert await outcome(pool, "os.path.exists('notes')") == 0
+        assert await outcome(pool, "os.listdir().count('notes')") == 0
         assert (await outcome(pool, "open('notes').read()")).startswith(f"{HELD}the problem reads notes, which")
+
+
+@pytest.mark.parametrize(
+    ("code", "name"),
+    [
+        ("os.path.exists('notes')", "notes"),
+        ("shell('cat notes || echo 1')", "notes"),
+        ("len(__import__('glob').glob('sets/*'))", "sets"),
+        ("Path('private').is_file()", "private"),
+    ],
+)
+@on_uvloop
+async def test_a_call_that_does_without_a_file_which_only_the_project_has_gives_no_score(home, code, name):  # noqa: F811
+    put(home / "notes", "2"), put(home / "sets/a", "2"), put(home / "private", "2"), put(home / ".git/HEAD", "2")
+    (home / "private").chmod(0o600)
+    with a_pool(home, ignore=("notes", "sets")) as pool:
+        (home / "private").unlink()  # as on a machine that has joined
+        assert await outcome(pool, "os.path.exists('.git/HEAD') + os.path.isdir('sets')") == 0
+        assert str(await outcome(pool, code)).startswith(f"{HELD}the problem reads {name}, which")
+
+
+@pytest.mark.parametrize("first", ["Path('out').unlink(True), 1", "shell('echo 1 > out; cat out; rm out')"])
+@on_uvloop
+async def test_an_old_output_in_the_project_does_not_hide_that_a_solver_has_failed(home, first):  # noqa: F811
+    put(home / "out", "2")
+    with a_pool(home, ignore=("out",)) as pool:
+        assert await outcome(pool, first) == 1
+        for _ in range(2):  # the second is in a new worker
+            (failed,) = await evaluate(pool, "shell('false'), open('out').read()")
+            assert failed.began and "FileNotFoundError" in failed.error
 
 
 @on_uvloop

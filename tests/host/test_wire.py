@@ -114,7 +114,7 @@ def test_the_handshake_survives_garbage_and_never_amplifies_it():
 
 
 def test_terms_ignore_what_may_differ():
-    one = a_run(problem=ProblemSettings(options={"a": 1, "b": 2.0}, directory="/here"))
+    one = a_run(problem=ProblemSettings(options={"a": 1, "b": 2.0}, directory="/here", isolated=True))
     other = a_run(problem=ProblemSettings(options={"b": 2, "a": 1}), stop=StopRules(evaluations=5), api_token="new")
     assert terms_of(one) == terms_of(other)
 

@@ -28,6 +28,7 @@ class Solved:
         return Result(float({score}))
 """
 SOLVE = "subprocess.check_output(['sh', 'solve.sh', str(x)])"
+FAIL = "its evaluations fail there"
 SCRIPT = "echo $1 > in; sleep 0.05; echo $1 >> log; echo $1 >> $CALLS; echo $(( $(cat in) * $(cat ga?n) ))"
 
 
@@ -115,7 +116,10 @@ def test_an_ordinary_user_needs_no_right_to_the_folder_above_unless_a_path_leads
     [
         ("outputs = ['log']", SOLVE, "its outputs log lie in the project"),
         ("ignore = ['gain']", "subprocess.getoutput('cat gain || echo 2')", "it reads gain, which the snapshot"),
-        ("ignore = ['gain']", "subprocess.check_output('cat ga?n 2>&-', shell=True)", "its evaluations fail there"),
+        ("ignore = ['gain']", "subprocess.getoutput('cat ga?n 2>&- || echo 2')", "it reads gain, which the snapshot"),
+        ("ignore = ['gain']", "subprocess.check_output('test -e ga?n; echo $?', shell=True) == b'0\\n' or 1 / 0", FAIL),
+        ("", "subprocess.getoutput('cd ../proj*; echo 1 > in; cat in; rm in')", "writes and reads in in the real"),
+        ("", "subprocess.getoutput('cd ../proj*; mkdir -p w; sleep 0.1; echo 1 > w/in; cat w/in')", "and reads w/in"),
     ],
 )
 def test_init_refuses_a_run_that_no_copy_can_serve_until_the_user_chooses(tmp_path, project, keys, score, reason):
@@ -151,6 +155,25 @@ def test_a_run_that_takes_turns_can_be_resumed_isolated(tmp_path, project):
     evoring("continue", "--dir", ring, "--evaluations", 30)
     assert scores_its_own("--dir", ring) and (tmp_path / "lab/project/log").read_text() == before
     assert not copies(tmp_path) and has_kept_every_row(tmp_path)
+
+
+def test_a_noisy_run_that_has_begun_in_the_project_stays_there(tmp_path, project):
+    options = "--peers", 1, "--evaluators", 1, "--dir", tmp_path / "ring"
+    evoring("run", project("noisy = true\nisolated = false", "evaluations = 5", "x"), *options)
+    assert "or fork the run" in refusal(
+        "run", project("noisy = true\nisolated = true", "evaluations = 5", "x"), *options
+    )
+    assert not load_run(tmp_path / "ring/run.toml").problem.isolated
+
+
+def test_scratch_files_of_others_and_unread_private_or_ignored_files_refuse_no_run(tmp_path, project, held):
+    search = project("noisy = true\nignore = ['notes', '.other']")
+    (search.parent / "notes").write_text("1"), (search.parent / "own").write_text("1")
+    (search.parent / "own").chmod(0o600)
+    command = "while sleep 0.02; do echo 1 > .other; read line < .other; done"
+    held.callback(held.enter_context(subprocess.Popen(command, shell=True, cwd=search.parent)).kill)
+    evoring("init", search, "--out", tmp_path / "run.toml")
+    assert load_run(tmp_path / "run.toml").problem.isolated
 
 
 def test_a_problem_that_could_not_be_loaded_again_in_its_copy_is_refused(tmp_path, project):

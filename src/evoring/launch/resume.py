@@ -72,6 +72,11 @@ def refuse_launch_changes(folder: RingFolder, held: Run, run: Run) -> None:
 def apply_edits(folder: RingFolder, run: Run, search: Search) -> bool:
     """Peers read the folder's own copy of the run file. Gives whether that has changed."""
     if is_edited := repr(edited := _edited(run, search)) != repr(run):  # NaN differs from itself
+        if edited.problem.noisy and edited.problem.isolated and not run.problem.isolated:
+            raise InvalidInput(
+                "a noisy run that has begun cannot be isolated, since no repeat could show whether it scores the same "
+                "in a copy. Undo that in the file, or fork the run"
+            )
         if (edited.problem.isolated, edited.problem.outputs) != (run.problem.isolated, run.problem.outputs):
             require_a_copy(edited)
         write_run(edited, folder.run_file, update=True)

@@ -7,6 +7,7 @@ isolated if its problem starts programs. Nobody gets the weaker watch on the pro
 from msgspec.structs import replace
 
 from evoring.evaluate.isolation.leftovers import LEFT
+from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.snapshot import with_links
 from evoring.model.search import Run
 
@@ -24,6 +25,13 @@ def may_isolate(run: Run, chosen: set[str]) -> bool:
 
 def isolated(run: Run) -> Run:
     return with_links(replace(run, problem=replace(run.problem, isolated=True)))
+
+
+def shared_scratch(names: list[str]) -> str:
+    return (
+        f"the problem writes and reads {some_of(names)} in the real project, where its isolated evaluators would "
+        "spoil each other's scores. Have it use a relative path that stays in the working folder"
+    )
 
 
 def must_choose(found: list[str]) -> str:

@@ -6,7 +6,7 @@ import secrets
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 
 from msgspec.structs import replace
 
@@ -14,6 +14,7 @@ from evoring.evaluate.checks.figures import VIOLATION, unrepeated, without_viola
 from evoring.evaluate.checks.reproduction import TRIES
 from evoring.evaluate.checks.state import VARYING_ADVICE
 from evoring.evaluate.isolation.obstacles import obstacles, require_a_copy
+from evoring.evaluate.isolation.traces import Traces, traces_in
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import Hash
 from evoring.evaluate.watch import starts
@@ -35,23 +36,44 @@ WEIGHTS_BYTES = 256_000
 def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None, may_isolate: bool = False) -> Run:
     """Raises InvalidInput if the problem cannot be loaded, or is noisy and does not say so."""
     require_a_copy(run)
+    is_isolated = run.problem.isolated and run.problem.has_project
+    with traces_in(run.problem) if may_isolate or is_isolated else nullcontext(Traces()) as traces:
+        tried, lines, starts_programs = _try(run, may_isolate)
+    if starts_programs:
+        tried, lines = _isolated(run, tried, traces)
+    elif is_isolated and traces.scratch:
+        _refuse_shared_scratch(run, traces)
+    for line in lines:
+        tell(line)
+    return tried
+
+
+def _try(run: Run, may_isolate: bool) -> tuple[Run, list[str], bool]:
+    """Also gives what to tell of its files, and whether it is now to be isolated."""
     with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
         workspace.environment[starts.REPORT] = report = f"{data}/starts" * may_isolate
         before = workspace.listing()
         tried = asyncio.run(_with_reference(run, workspace, data))
         if run.problem.isolated and run.problem.noisy:  # an exact one has been loaded twice
             asyncio.run(_load_again(run.problem, workspace, data))
-        lines, starts_programs = list(inputs_in_words(tried, workspace.written(before))), os.path.exists(report)
-    if starts_programs:
-        tried, lines = _isolated(run, tried)
-    for line in lines:
-        tell(line)
-    return tried
+        return tried, list(inputs_in_words(tried, workspace.written(before))), os.path.exists(report)
 
 
-def _isolated(run: Run, tried: Run) -> tuple[Run, list[str]]:
+def _refuse_shared_scratch(run: Run, first: Traces) -> None:
+    """A scratch file in the real project is the problem's if a second trial uses it, and an equal pause does not."""
+    began = time.monotonic()
+    with traces_in(run.problem) as second:
+        _try(run, False)
+    if names := second.scratch_also_in(first):
+        with traces_in(run.problem) as others:
+            time.sleep(time.monotonic() - began)
+        if names := names - others.scratch:
+            raise InvalidInput(isolating.shared_scratch(sorted(names)))
+
+
+def _isolated(run: Run, tried: Run, traces: Traces) -> tuple[Run, list[str]]:
     """It is tried once more, in a copy. What the first trial has seen decides where that lies."""
-    lines, found = [isolating.BY_DEFAULT], list(obstacles(isolating.isolated(tried)))
+    lines, found = [isolating.BY_DEFAULT], list(obstacles(isolating.isolated(tried), traces.only_read))
     if not found:
         try:
             again = with_reference(isolating.isolated(replace(run, reference=tried.reference)), lines.append)

@@ -50,7 +50,8 @@ class Copies:
         homes = tuple(map(os.fsencode, {project, problem.path_of(".")})) * _is_here(run)
         left_out = (*run.project.left_out, *map(os.path.normpath, problem.ignore))
         paths = os.fsencode(project), bytes(store.resolve()), bytes(self._records)
-        self.plan = Plan(run.snapshot, run.project.inputs, *paths, files, left_out, copies=Layout(homes, inputs, links))
+        layout, private = Layout(homes, inputs, links), run.project.private
+        self.plan = Plan(run.snapshot, run.project.inputs, *paths, files, left_out, copies=layout, private=private)
 
     def written(self) -> list[str]:
         return leftovers.written_in(self._records)

@@ -2,14 +2,14 @@
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from evoring.evaluate.isolation.copies import copied_inputs, inside, require_a_place, users_links
 from evoring.evaluate.isolation.leftovers import LEFT
 from evoring.evaluate.project import snapshot
 from evoring.evaluate.project.contents import some_of
-from evoring.evaluate.project.selection import MOST_BYTES, MOST_FILES
+from evoring.evaluate.project.selection import MOST_BYTES, MOST_FILES, ignored_among
 from evoring.evaluate.protocol import OUTPUT
 from evoring.evaluate.watch.calls import is_text
 from evoring.model.errors import InvalidInput
@@ -24,8 +24,11 @@ def require_a_copy(run: Run) -> None:
         raise InvalidInput(f"the problem cannot be isolated, since {'. Also, '.join(found)}")
 
 
-def obstacles(run: Run) -> Iterator[str]:
-    """On a machine that has the project. The run's reference, if it has one, tells what the problem reads."""
+def obstacles(run: Run, seen_read: Collection[str] = ()) -> Iterator[str]:
+    """On a machine that has the project. The run's reference, if it has one, tells what the problem reads.
+
+    Its programs may also read the project's files that were `seen_read` while it was tried there.
+    """
     problem, links = run.problem, users_links(run)
     if outputs := [name for name in inside(problem.outputs) if name not in links]:
         yield (
@@ -46,7 +49,9 @@ def obstacles(run: Run) -> Iterator[str]:
             "relative paths, or list a file that the problem does not need in `ignore`"
         )
     read = (*(name for name, each in run.reference.files.items() if each != OUTPUT), *run.reference.sources)
-    if names := [name for name in read if not name.startswith(("/", "../", "$"))]:
+    absent = sorted(name for name in seen_read if name not in run.project.files)
+    read += (*ignored_among(problem, absent), *filter(run.project.private.__contains__, absent))
+    if names := [name for name in dict.fromkeys(read) if not name.startswith(("/", "../", "$"))]:
         yield f"it reads {some_of(names)}, which the snapshot leaves out. List such files in `inputs`"
     if names := sorted(snapshot.links_in(run).keys() - run.project.links.keys()):
         yield f"its snapshot was taken without the links {some_of(names)}. Fork the run"

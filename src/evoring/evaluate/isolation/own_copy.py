@@ -14,8 +14,10 @@ from pathlib import Path
 import msgspec
 
 from evoring.evaluate.isolation import copying, leftovers
+from evoring.evaluate.isolation.lacking import LackingFiles
 from evoring.evaluate.isolation.stale import StaleOutputs
 from evoring.evaluate.project.plan import Plan
+from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.audit import Use
 from evoring.evaluate.watch.ledger import Ledger
 from evoring.evaluate.watch.working_folder import HELD, STALE, Kind, Verdict, WorkingFolder
@@ -24,7 +26,7 @@ from evoring.model.search import ProblemSettings
 
 _LEFT_OUT = (
     "the problem reads {}, which the snapshot leaves out, and so its isolated copy lacks. List it in `inputs` under "
-    "[problem]"
+    "[problem], or set `isolated = false` there"
 )
 _REWRITTEN = (
     "each load of the problem writes {} anew, while other evaluators may read it. Write it in the working folder, or "
@@ -46,12 +48,13 @@ class OwnCopy(WorkingFolder):
         except OSError as error:
             raise InvalidInput(f"cannot make an evaluator's copy of the project: {error}") from None
         self._inside, self._pid = f"{self.path}/", os.getpid()
-        self._stale = StaleOutputs(self.path, plan, Ledger(os.fsdecode(plan.ledger)))
+        self._stale = StaleOutputs(self.path, plan, ledger := Ledger(os.fsdecode(plan.ledger)))
         self._kind: Kind | None = None  # of the call under way
         self._held_for = ""
         self._before_load: dict[str, os.stat_result] = {}  # files outside that the load may write
         self._rewritten: set[str] = set()
-        self._missed: set[str] = set()
+        self._lacking = LackingFiles(self.path, plan, ledger)
+        audit.listen_to_stat(self._note_look)
 
     def begin(self, kind: Kind, subject: bytes) -> None:
         self._kind = kind
@@ -63,14 +66,17 @@ class OwnCopy(WorkingFolder):
             name = path.removeprefix(self._inside)
             if self._kind and os.getpid() == self._pid:
                 self._stale.note(use, name)
-                if use is Use.READ and name not in self._plan.files and not os.access(path, os.F_OK):
-                    self._missed.add(name)
+                self._lacking.note(use, name)
         elif path in self._rewritten and use in (Use.READ, Use.PASS, Use.MENTION):
             self._held_for = _REWRITTEN.format(_printable(path))
         elif use not in (Use.QUOTE, Use.MAKE):
             for home in self._homes:
                 if path == home or (path.startswith(f"{home}/") and path[len(home) + 1 :] in self._plan.files):
                     self._held_for = _BYPASSED.format(_printable(path))
+
+    def _note_look(self, path: str) -> None:
+        if self._kind and path.startswith(self._inside):
+            self._lacking.note(Use.READ, path.removeprefix(self._inside))
 
     def note_preparation(self, use: Use, path: str) -> None:
         """A load takes no turn, so it must not rewrite a file that evaluations share."""
@@ -84,22 +90,18 @@ class OwnCopy(WorkingFolder):
     def end(self, has_failed: bool) -> Verdict | None:
         if self._kind is None or os.getpid() != self._pid:
             return None
-        kind, self._kind, missed, self._missed = self._kind, None, self._missed, set()
+        kind, self._kind, lacking = self._kind, None, self._lacking.end_call(has_failed)
         stale = self._stale.end_call(kind is Kind.EVALUATION)
         if kind is Kind.LOAD:
             self._rewritten = {path for path, before in self._before_load.items() if _is_rewritten(path, before)}
         if self._held_for:
             return Verdict(True, HELD + self._held_for)
-        if has_failed and (lacking := sorted(filter(self._is_left_out, missed))):
-            return Verdict(True, HELD + _LEFT_OUT.format(_printable(lacking[0])))
+        if lacking:
+            return Verdict(True, HELD + _LEFT_OUT.format(_printable(lacking)))
         return Verdict(True, STALE.format(_printable(stale)), is_a_failure=True) if stale else None
 
     def pinned_name(self, path: str) -> None:
         return None
-
-    def _is_left_out(self, name: str) -> bool:
-        is_there = any(os.path.isfile(f"{home}/{name}") for home in self._homes)
-        return is_there and self._plan.leaves_out(name) and not os.path.lexists(self._inside + name)
 
 
 def _is_rewritten(path: str, before: os.stat_result) -> bool:
