@@ -205,7 +205,8 @@ class Pins:
         uses = call.uses.get(name, ())
         if file.is_guessed and not (file.is_changed or call.has_used(name)):
             is_as_before = self._sound.get(name) == state_of(self._tree.path_of(name))
-            if is_as_before or self._ledger.note_on(name).role >= Role.SUSPECT:
+            # A suspect that this evaluation has not written may well be the user's edit.
+            if is_as_before or self._ledger.note_on(name).role >= (Role.SUSPECT if call.is_a_load else Role.OWN):
                 return False
         if (name in self._modules or name in call.imported) and uses and {Use.QUOTE, Use.IMPORT_NEW}.issuperset(uses):
             return False
@@ -270,7 +271,8 @@ class Pins:
 
     def _count_read(self, name: str, call: Call, file: Traffic) -> None:
         """Whoever searches the whole project reads a file only now and then, and reads the modules too."""
-        if self._reads[name] >= MANY_READS or file.is_guessed or (self.is_swept and not call.has_used(name)):
+        is_guessed = file.is_guessed and Use.READ not in call.uses.get(name, ())
+        if self._reads[name] >= MANY_READS or is_guessed or (self.is_swept and not call.has_used(name)):
             return
         last, streak = self._streaks.get(name, (0, 0))
         self._streaks[name] = self._calls, (streak := streak + self._calls - last if last >= self._calls - 1 else 1)
