@@ -12,7 +12,7 @@ EMPTIED = tuple(Kill(at_s=2 + 3 * peer, for_s=1, victims=(peer,), disk="empty") 
 RETIRED = Kill(at_s=2, for_s=999, victims=(0, 1)), Retire(at_s=5, victims=(0, 1))
 
 
-def may_lack_entries_without_peer_5(faults, duration_s):
+def seal_without_peer_5(faults, duration_s):
     found = []
 
     def look(stage, machines):
@@ -21,10 +21,14 @@ def may_lack_entries_without_peer_5(faults, duration_s):
             for machine in machines[:5]:
                 if machine.processes:
                     merge.add(str(machine.id), inventory.take(machine.medium.connection, machine.id))
-            found.append(merge.seal().may_lack_entries)
+            found.append(merge.seal())
 
     watch(calm(faults=faults, duration_s=duration_s + 2), look)
     return found[0]
+
+
+def may_lack_entries_without_peer_5(faults, duration_s):
+    return seal_without_peer_5(faults, duration_s).may_lack_entries
 
 
 @pytest.mark.parametrize("faults", [EMPTIED, RETIRED], ids=["emptied", "retired"])
@@ -40,3 +44,9 @@ def test_but_not_one_that_has_been_down_since_before():
 def test_nor_after_the_same_peers_have_lost_their_disks_again():
     again = tuple(Kill(at_s=50 + 3 * peer, for_s=1, victims=(peer,), disk="empty") for peer in (0, 1))
     assert may_lack_entries_without_peer_5((*EMPTIED, *again), 65)
+
+
+@pytest.mark.parametrize("faults", [EMPTIED[:1], (Kill(at_s=2, for_s=999, victims=(0,)), Retire(at_s=5, victims=(0,)))])
+def test_one_such_loss_is_enough_to_leave_some_history_only_on_a_member_that_is_down(faults):
+    assert seal_without_peer_5(faults, 20).unread_history == ["peer 5"]
+    assert seal_without_peer_5(faults, 60).unread_history == []

@@ -22,7 +22,7 @@ import itertools
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -39,7 +39,6 @@ from evoring.model.record import Bundle, Record
 from evoring.model.search import Run
 from evoring.peer.inventory import BATCH_BYTES, Inventory
 from evoring.peer.membership.totals import Totals
-from evoring.peer.replication.history import COPIES as HISTORY_COPIES
 from evoring.peer.storage.leaders import Rank
 from evoring.results.backup.cut import Cut
 from evoring.results.backup.folder import Backup
@@ -65,8 +64,7 @@ def from_stopped(source: Sealed, writer: Writer) -> tuple[Seal, list[str]]:
     seal = source.seal.with_entries_of(writer.earlier)
     writer.add_from(source, seal.results)
     files = writer.add_history(found := catalogue(source.history()))
-    absent = [] if isinstance(source, Backup) else _may_hold_the_last_history(seal.unread)
-    seal = replace(seal, unread_history=[*seal.unread_history, *files, *found.silent, *absent])
+    seal = replace(seal, unread_history=[*seal.unread_history, *files, *found.silent])
     is_whole = isinstance(source, Backup) and not source.contents.lacks
     due = {name for ref in seal.results for name in (ref, ref[:ID_BYTES])} if is_whole else None
     return seal, [*_lacks(seal, writer, due), *dict.fromkeys(source.errors)]
@@ -151,7 +149,8 @@ def _in_rounds(
             gone = heard.intersection(seal.members) - read
             if len(gone) >= ring.copies or 2 * len(gone) > len(seal.members):  # as if they had been down from the start
                 files += [f"peer {id}" for id in sorted(gone - answering)]
-            files = list(dict.fromkeys([*files, *_may_hold_the_last_history(set(seal.members) - histories_read)]))
+            files += merge.may_hold_the_last_history(seal.members, sorted(set(seal.members) - histories_read))
+            files = list(dict.fromkeys(files))
             cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())], list(seal.elites()[1]))
         if was_importing and not seal.is_half_imported:  # the history and some inventories may be from before its end
             cut = None
@@ -177,11 +176,6 @@ def _in_rounds(
                 cut = None
         listed = {*seal.members_of_islands(), *(each.id for each in seal.board.leaders)}
     raise AssertionError("the rounds do not end")
-
-
-def _may_hold_the_last_history(unread: Collection[int]) -> list[str]:
-    """The history has fewer copies than the archive."""
-    return [f"peer {id}" for id in sorted(unread)] if len(unread) >= HISTORY_COPIES else []
 
 
 class _Reader(Client):

@@ -25,6 +25,7 @@ from evoring.peer.island_replication.manifest import EMPTY_SLOT, Manifest, Sessi
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Phase, Version
 from evoring.peer.orders import Spooled
+from evoring.peer.replication.history import COPIES as HISTORY_COPIES
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
 from evoring.peer.winner.contest import Contest, later
@@ -182,6 +183,7 @@ class Merge:
             signs=run.problem.signs,
             steps=run.problem.step_sizes,
             lost=sorted(self.acknowledged.union(verdict.lost, verdict.unfound) - {key_of(id) for _, id in ranks}),
+            unread_history=self.may_hold_the_last_history(members, unread),
             finish=config.continuation if config.phase == Phase.FINISHED else None,
             has_read_undeclared=run.fork.has_read_undeclared
             or any(d.has_read_undeclared for d in self._disks.values()),
@@ -231,6 +233,11 @@ class Merge:
         for doubted in (each for disk in self._disks.values() for each in disk.doubted):
             results.setdefault(doubted.ref, Listed(doubted.fitness, doubted.size_bytes, is_doubted=True))
         return results
+
+    def may_hold_the_last_history(self, members: list[int], unread: list[int]) -> list[str]:
+        """The history has fewer copies than the archive."""
+        is_in_doubt = len(unread) + self._emptied(members, unread) >= HISTORY_COPIES
+        return [f"peer {id}" for id in unread] if is_in_doubt else []
 
     def _emptied(self, members: list[int], unread: list[int]) -> int:
         """How many other peers have lost a disk or been retired, and the ring is not known to have made up for it.
