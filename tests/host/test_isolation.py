@@ -198,6 +198,18 @@ async def test_search_paths_into_the_project_lead_into_the_copy(home, monkeypatc
             assert await outcome(pool, code) == 1
 
 
+@pytest.mark.parametrize("code", ["shell('cat ../g* || echo 1')", "open('../gain').read()"])
+@on_uvloop
+async def test_a_path_above_a_mounted_project_gives_no_score_until_it_is_declared(home, monkeypatch, code):  # noqa: F811
+    monkeypatch.setattr(os.path, "ismount", lambda path: path == str(home))
+    put(home.parent / "gain", "2")
+    with a_pool(home) as pool:
+        assert await outcome(pool, "os.listdir(), shell('mkdir d; cd d; cat ../a')") == 1
+        assert str(await outcome(pool, code)).startswith(f"{HELD}the problem uses ../g")
+    with a_pool(home, inputs=("../gain",)) as pool:
+        assert await outcome(pool, code) == 2
+
+
 def test_an_input_that_differs_is_in_no_copy(home):  # noqa: F811
     put(home / "images/x", "1")
     run = taken(home, inputs=("images",))

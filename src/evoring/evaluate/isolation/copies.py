@@ -8,6 +8,7 @@ import fcntl
 import os
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -50,7 +51,8 @@ class Copies:
         homes = tuple(map(os.fsencode, {project, problem.path_of(".")})) * _is_here(run)
         left_out = (*run.project.left_out, *map(os.path.normpath, problem.ignore))
         paths = os.fsencode(project), bytes(store.resolve()), bytes(self._records)
-        layout, private = Layout(homes, inputs, links), run.project.private
+        lies_apart = bool(homes) and place == own != Path(tempfile.gettempdir()).resolve()
+        layout, private = Layout(homes, inputs, links, lies_apart), run.project.private
         self.plan = Plan(run.snapshot, run.project.inputs, *paths, files, left_out, copies=layout, private=private)
 
     def written(self) -> list[str]:

@@ -5,6 +5,7 @@ cost each failure a copy, and fill the disk with the scratch files that must be 
 """
 
 import fcntl
+import fnmatch
 import itertools
 import os
 import stat
@@ -18,8 +19,9 @@ from evoring.evaluate.isolation.lacking import LackingFiles
 from evoring.evaluate.isolation.stale import StaleOutputs
 from evoring.evaluate.project.plan import Plan
 from evoring.evaluate.watch import audit
-from evoring.evaluate.watch.audit import Use
+from evoring.evaluate.watch.audit import Unwatched, Use
 from evoring.evaluate.watch.ledger import Ledger
+from evoring.evaluate.watch.names import HIDDEN
 from evoring.evaluate.watch.working_folder import HELD, STALE, Kind, Verdict, WorkingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
@@ -31,6 +33,10 @@ _LEFT_OUT = (
 _REWRITTEN = (
     "each load of the problem writes {} anew, while other evaluators may read it. Write it in the working folder, or "
     "only if it is missing, or write a draft and rename it"
+)
+_ABOVE = (
+    "the problem uses {}, but its isolated copy does not lie beside the project. Give that path in full, or list it in "
+    "`inputs` or `outputs` under [problem]"
 )
 _BYPASSED = (
     "the problem uses {}, which is in the project and not in its isolated copy. Give a relative path, or one from "
@@ -48,6 +54,7 @@ class OwnCopy(WorkingFolder):
         except OSError as error:
             raise InvalidInput(f"cannot make an evaluator's copy of the project: {error}") from None
         self._inside, self._pid = f"{self.path}/", os.getpid()
+        self._above = (f"{os.path.dirname(self.path)}/",) * plan.copies.lies_apart
         self._stale = StaleOutputs(self.path, plan, ledger := Ledger(os.fsdecode(plan.ledger)))
         self._kind: Kind | None = None  # of the call under way
         self._held_for = ""
@@ -67,12 +74,22 @@ class OwnCopy(WorkingFolder):
             if self._kind and os.getpid() == self._pid:
                 self._stale.note(use, name)
                 self._lacking.note(use, name)
+        elif path.startswith(self._above) and not HIDDEN.search(name := os.path.relpath(path, self.path)):
+            if name != "." and (use is not Use.PASS or self._is_above_the_project(name)):
+                self._held_for = _ABOVE.format(_printable(name))
         elif path in self._rewritten and use in (Use.READ, Use.PASS, Use.MENTION):
             self._held_for = _REWRITTEN.format(_printable(path))
         elif use not in (Use.QUOTE, Use.MAKE):
             for home in self._homes:
                 if path == home or (path.startswith(f"{home}/") and path[len(home) + 1 :] in self._plan.files):
                     self._held_for = _BYPASSED.format(_printable(path))
+
+    def _is_above_the_project(self, word: str) -> bool:
+        """A command may also mean it from a subfolder, as in `cd build; ../solver`."""
+        with suppress(OSError):
+            names = os.listdir(Unwatched(os.path.dirname(os.fsdecode(self._plan.project))))
+            return bool(fnmatch.filter(names, word.removeprefix("../").partition("/")[0]))
+        return False
 
     def _note_look(self, path: str) -> None:
         if self._kind and path.startswith(self._inside):

@@ -18,6 +18,7 @@ class Layout(msgspec.Struct, frozen=True):
     homes: tuple[bytes, ...]  # the paths of the real project, if this machine has it
     inputs: tuple[str, ...]  # the declared ones that lie in the project
     links: dict[str, bytes]  # the user's own, and where each leads
+    lies_apart: bool = False  # from the project, in a peer's folder, so `..` is not the user's folder
 
 
 class Plan(msgspec.Struct, frozen=True):
