@@ -454,7 +454,9 @@ A noisy `minimize` that starts a program now needs `inputs=`. The fixtures `unse
 | Those of `test_scratch.py` | They run in a process of their own | Their audit hook failed a later test |
 | Those with `errors_after_a_kill` | The repeat must also get the result's parents | The spool now has them |
 
-These changes have had no second reader.
+A second model read the first, second and last of these, and those that met isolation, and found none looser than it says. `deadline` changes where a test runs, and none of its demands.
+
+Two tests then changed with [the fixes of isolation](isolation.md#what-the-default-broke), with no second reader. That of an ignored file shows its absence by a listing, since a look for it by name is now held. In that of `init`'s refusals, the case whose evaluations fail in a copy only tests for the file, since a read is now refused sooner. The read has a case of its own.
 
 ## The test for shifts
 

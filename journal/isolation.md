@@ -55,3 +55,28 @@ Copies on a network's file system, and hundreds of evaluators on one disk, were 
 - A load that prepares a file outside its copy takes no turn. It is [held instead](what-cannot-be-seen.md#where-the-argument-failed), where that shows.
 - A problem that edits its own template is not held. It scores as a plain loop does. That reproduction's evaluations also delete rows for good, and only 0.4.0's tidying gave them a whole database each time.
 - A server that the user has started in the real project reads the real files. A full path in a text file of the snapshot is refused, and one that Python or a command uses holds the run. One that a program computes is not seen.
+
+## What the default broke
+
+A second model ran noisy problems that follow the manual of 0.5.0, whose right score was known, for 40 to 150 evaluations. Those in the first three rows were all scored rightly by 0.5.0. Every run ended with status 0.
+
+| The problem | Isolated by default | Now |
+|---|---|---|
+| Its script has a scratch file in the real project, by a full path, a variable or `../project` | It lost its turns. 26 to 32 of about 92 scores were another structure's | `init` refuses it |
+| Its script reads an ignored file by a pattern, or takes a default | All 55 scores had the default | `init` refuses it |
+| One structure in 16 looks for a private or an ignored file | 10 wrong scores, or 10 failures | Those evaluations are held, and the file is named |
+| Its solver sometimes fails, and its output is in `ignore` | Held for the output that `init` had left in the project | They count as failures |
+| It reads `../g*`, and the project is a mount point | All 52 scores had the default | It is held |
+| It began in the project, reads an ignored file, and is resumed isolated | 54 of 109 scores had the default | A noisy run cannot be moved into copies |
+
+**Only `init` watches the real project.** The turns that `minimize` gives to programs' scratch files would have kept the first case running. But a person who saves a file twice during a long evaluation would then cost that evaluation, which is what isolation is there to end. A wrong refusal costs seconds. To make one rare, the file must show in two trials, and not in a pause as long.
+
+The setting was also among the terms from which the ring's key comes, although it may be edited. A peer that restarted with the edit could not have talked to the others.
+
+These held: an ordinary user with a joined machine that lacks the project, a kill of every process including the janitors, weights of 20 MB, a full disk, and a solver that goes on writing after its timeout.
+
+These remain:
+
+- A problem that fills in its template in place gets a plain loop's wrong scores, if `init` does not see that in the project. An edit that is right each time, such as `s/^x=.*/x=5/`, makes the same events.
+- A problem whose first program starts after `init`'s trial stays in the project. That is a choice and no limit of design: it could be held then, as `minimize` is, at the price of stopping a run that has begun.
+- Each start leaves a folder for each evaluator that has written. A short run and an export with a scratch file of 20 MB left 96 MB.

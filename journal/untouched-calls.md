@@ -65,6 +65,12 @@ Alone in a loop, the watch's beginning and end of an empty call went from 54 to 
 - **A call waits while another has a turn,** as for a second run in the same folder. Nobody knows beforehand that it will touch nothing. To take the lock only at the first touch was not built: native code gives no warning, and a call that holds the user's own lock would deadlock.
 - **The kernel still hands each append to every evaluator.** To ask for fewer events while calls touch nothing was not built either. Only inotify's event for an opening shows that native code has mapped a file.
 
+## Edits without inotify
+
+A second model spoilt a data file for moments beside 24 noisy runs. They read it through Python, `ctypes`, numpy or `cat`, with and without fanotify, and some shared the folder with a second run. With inotify, no score of about 31,000 was wrong. Without it, seven of eight runs had 1 to 10 wrong ones of about 800. One lasting edit gave 0.5.0 115 wrong scores of 420.
+
+Only times are left then, and a file that changes during a call may be the problem's own. Such a suspect counted as unread, even after the repeat had not written it. Now only a file that is confirmed as the problem's does, and one that Python has read is known as an input. Two edits of what only native code reads still confirm it, which is [a known issue](../docs/known-issues.md).
+
 ## Three failures that had not been traced
 
 **A kill lost a finished result** in `wide-peers-interrupted`, which allows 0.1 s from the function's return to the spool. It most likely has another cause. With 16 evaluators, a log outside the project and no turns, that time was at most 0.014 s in 192 evaluations. Beside four spinning processes a core, 8, 13 and 9 of 192 took longer than 0.1 s, and up to 0.29 s.
