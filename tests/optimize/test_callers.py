@@ -158,3 +158,23 @@ def test_the_caller_makes_no_slow_import_while_its_ring_runs(tmp_path):
     )
     (tmp_path / "go.py").write_text(script)
     assert subprocess.run([sys.executable, "go.py"], cwd=tmp_path, check=False).returncode == 0
+
+
+@pytest.mark.parametrize("dir", ["named", None])
+def test_what_a_sample_in_the_caller_does_to_the_functions_variables_is_no_other_function(dir):
+    seen, peak = [], 1
+
+    def loss(x):
+        seen.append(x)
+        return abs(x - peak)
+
+    def search(evaluations):
+        return evoring.minimize(loss, Float(0, 3), evaluations=evaluations, workers=1, dir=dir)
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        first, _, last = map(search, (6, 9, 12))
+        assert seen and (last.dir, last.evaluations) == (first.dir, 12)
+        peak = 2
+        with pytest.raises(evoring.InvalidInput, match="another search"):
+            evoring.minimize(loss, Float(0, 3), evaluations=15, workers=1, dir=first.dir)

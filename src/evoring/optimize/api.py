@@ -192,7 +192,7 @@ def _optimize(
             **starts,
         )
         environment_of(max(request.workers, request.peers or 1) - 1, search.problem.gpus)  # refuses too few GPUs
-        running = Running(task, request, bar)
+        running = Running(task, request, bar, lambda: identities.noting_own_changes(dir))
         try:
             running.run()
         except KeyboardInterrupt:

@@ -1,6 +1,7 @@
 """Sees a request through, in the caller. Its evaluators are forks, unless those prove unable to run the function."""
 
 import copy
+import functools
 import math
 import os
 import select
@@ -8,7 +9,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -36,9 +37,11 @@ _ADVICE = "Start threads and open connections inside the function, and set up th
 
 
 class Running:
-    def __init__(self, task: Task, request: Request, bar: ProgressBar) -> None:
+    def __init__(
+        self, task: Task, request: Request, bar: ProgressBar, around_sample: Callable[[], AbstractContextManager[None]]
+    ) -> None:
         self.opened: Opened | None = None
-        self._task, self._request, self._bar = task, request, bar
+        self._task, self._request, self._bar, self._around_sample = task, request, bar, around_sample
         self._doubts = Doubts(task.scratch)
         self._has_moved = False
         self._plain: float | None = None  # what a plain call gave for the structure in doubt
@@ -86,8 +89,12 @@ class Running:
             from evoring.launch.folder import RingFolder
             from evoring.optimize.shipping.comparing import compare
 
+        sampling = ExitStack()
+        begin = functools.cache(lambda: sampling.enter_context(self._around_sample()))  # it hashes all the data
+
         def here(structure: Structure, is_copied: bool) -> float | None:
             """With a worker's threads, since their number changes the rounding."""
+            begin()
             value = Encoding(self._task.space).value(structure)
             server.files.catch_up()
             with suppress(Exception):  # any object may refuse to be copied
@@ -102,7 +109,8 @@ class Running:
         assert self.opened
         if server.detached:  # the function would write to them here
             return self._bar.note(f"no score is checked in this program, as {server.detached[0]} is open")
-        return compare(RingFolder(Path(self.opened.dir)), here, in_a_fork, self._bar.note)
+        with sampling:
+            return compare(RingFolder(Path(self.opened.dir)), here, in_a_fork, self._bar.note)
 
     def _raise_doubt(self) -> None:
         """An exception is safe to try here at once. A crash or a deadlock is not."""

@@ -1,9 +1,10 @@
 """A search's identity: its space, its seed, and its function's labels or version. It names the default folder."""
 
 import functools
+import os
 import re
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import FunctionType
 from typing import Any
@@ -14,8 +15,10 @@ from evoring.host.folder import FUNCTION
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run
+from evoring.optimize.resuming import own_changes
 from evoring.optimize.resuming.fingerprint import Fingerprint
 from evoring.optimize.resuming.labels import Labels
+from evoring.optimize.resuming.own_changes import OwnChanges, State
 from evoring.optimize.spaces.encoding import Encoding
 
 Identity = dict[str, str]
@@ -45,6 +48,7 @@ class Identities:
         self.voucher = vouched[2] if vouched else ""
         self._version: str | None = vouched[1] if vouched else version
         self._rest = encoding.description | ({} if seed is None else {"seed": str(seed)})
+        self._changes: OwnChanges | None = None  # that a sample of the chosen search has left in this process
 
     @functools.cached_property
     def _labels(self) -> Labels:
@@ -54,10 +58,37 @@ class Identities:
         """None if a version stands for it."""
         if self._version is not None:
             return None
+        found = self._as_it_is(new)
+        found.prints = self._changes.prints_without(found.prints) if self._changes else found.prints
+        return found
+
+    def _as_it_is(self, new: Iterable[str] = ()) -> Fingerprint:
         return Fingerprint(self._function, self._encoding.objects_by_label(), self._encoding.words(), self._noisy, new)
+
+    @contextmanager
+    def noting_own_changes(self, dir: str) -> Iterator[None]:
+        """Around calls of the function in this process, for the search in the folder that `choose` gave."""
+
+        def state() -> State:
+            return State(Labels(self._function, self._noisy).own, self._as_it_is().prints)
+
+        path, before = os.path.abspath(dir), state() if self._version is None else None
+        if before and (earlier := self._changes):
+            before = State(earlier.labels_without(before.labels), earlier.prints_without(before.prints))
+        try:
+            yield
+        finally:
+            if before and (after := state()) != before:
+                own_changes.by_folder[path] = OwnChanges(before, after)
 
     def choose(self, folder_of: Callable[[Identity], str]) -> tuple[str, Identity]:
         """The folder, and the identity to open it with."""
+        for path, changes in own_changes.by_folder.copy().items() if self._version is None else ():
+            labels = changes.labels_without(self._labels.own)
+            is_that = os.path.abspath(folder_of(self._rest | labels)) == path and labels == changes.before.labels
+            if is_that and _identity_in(path) and changes.are_all(self._as_it_is().prints):
+                self._changes, self._labels.own = changes, labels
+                break
         present = self._rest | (self._labels.own if self._version is None else {"version": self._version})
         if _identity_in(dir := folder_of(present)) != present and self._version is None:
             released = self._rest | self._labels.as_released
