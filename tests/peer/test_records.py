@@ -97,6 +97,24 @@ def test_a_record_that_waits_outlives_its_machine_with_its_parents(ring, disk, i
     assert not stopped and len(run.history.all(Launch)) == 5 and (best_of(run) < 1) == is_a_fluke
 
 
+@pytest.mark.parametrize("uses_parents", [False, True])
+def test_a_record_whose_parents_are_gone_is_compared_unless_its_problem_uses_them(ring, monkeypatch, uses_parents):
+    withhold, flukes = records.Records.withhold, []
+    monkeypatch.setattr(records.Records, "withhold", lambda self, record, _, *rest: withhold(self, record, (), *rest))
+
+    class Problem(Inherits):
+        def evaluate(self, structure, parents):
+            if uses_parents:
+                return Result(structure + 2 * bool(parents))
+            is_a_fluke = not flukes and bool(ring.calls) and ring.calls[-1][1] > 10
+            flukes.extend([structure] * is_a_fluke)
+            return Result(structure + 2 * is_a_fluke)
+
+    run, stopped = ring(lambda *_: 0, peers=2, problem=Problem())
+    differing = [each for each in events(run, "record_repeated") if each.fields["again"] != each.fields["fitness"]]
+    assert not stopped and (best_of(run) > 2, len(differing)) == (uses_parents, not uses_parents)
+
+
 def climb(peers, cost_s, slots=1, **changes):
     scenario = calm(peers, workload=Shape(cost_s=cost_s), **{"duration_s": 60} | changes)
     scenario = replace(scenario, clients=READERS, ring=replace(scenario.ring, evaluators=slots))

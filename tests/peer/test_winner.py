@@ -46,13 +46,14 @@ def test_a_run_that_cannot_afford_repeats_says_that_its_answer_is_one_draw(evalu
     assert (last.winner.standard_error, last.winner.repeats, repeats(run)) == (None, 0, 0)
 
 
-def test_leaders_that_inherit_weights_without_rescore_are_one_draw_and_meet_a_target_by_it():
+@pytest.mark.parametrize("named", [32, 0], ids=["named", "unnamed"])
+def test_leaders_that_inherit_weights_without_rescore_are_one_draw_and_meet_a_target_by_it(named):
     class Inheriting(Gaussian):
         def random(self, rng):
             return {"age": 0, "n": rng.random()}
 
         def breed(self, parents, rng):
-            return {"age": parents[0].structure["age"] + 1, "n": rng.random(), "from": parents[0].id}
+            return {"age": parents[0].structure["age"] + 1, "n": rng.random(), "from": parents[0].id[:named]}
 
         def evaluate(self, structure, parents):
             return Result(self.noise.gauss(structure["age"] * bool(parents), 0.1))

@@ -39,6 +39,16 @@ class Inheriting(Noisy):
         x = structure["x"] + (float(parents[0].weights) if "from" in structure and parents else 3)
         return super().evaluate({"x": x}, ())
 
+class Unnamed(Noisy):
+    def evaluate(self, structure, parents):
+        return super().evaluate({"x": structure["x"] / 9 + (float(parents[0].weights) / 2 if parents else 3)}, ())
+
+class Caching(Noisy):
+    scores = {}
+
+    def evaluate(self, structure, parents):
+        return self.scores.setdefault(structure["x"], super().evaluate(structure, parents))
+
 class Rescoring(Inheriting):
     def rescore(self, candidate):
         return evoring.Result(Noisy.evaluate(self, {"x": float(candidate.weights)}, ()).fitness)
@@ -99,7 +109,9 @@ def test_large_inherited_weights_are_repeated_by_rescore(tmp_path, launch):
     assert_is_honest(winner, (tmp_path / "out/winner/weights.bin").read_text())
 
 
-@pytest.mark.parametrize(("kind", "evaluations"), [("Noisy", 30), ("Inheriting", 300)])
+@pytest.mark.parametrize(
+    ("kind", "evaluations"), [("Noisy", 30), ("Inheriting", 300), ("Unnamed", 300), ("Caching", 300)]
+)
 def test_a_run_that_cannot_repeat_says_that_its_answer_is_one_draw(tmp_path, launch, kind, evaluations):
     search = search_of(tmp_path, kind, f"evaluations = {evaluations}")
     told = launch("run", search, "--peers", 1, dir=(folder := tmp_path / "run")).wait()

@@ -16,6 +16,7 @@ from typing import Any, SupportsFloat
 
 import msgspec
 
+from evoring.evaluate.no_parents import NoParents
 from evoring.evaluate.seeding import Seeded, rescored
 from evoring.evaluate.traits import later_figures, measured
 from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
@@ -176,14 +177,20 @@ def evaluate(
     parents: Sequence[Parent],
     origin: Origin,
     settings: ProblemSettings = _ONE_OBJECTIVE,
+    no_parents: NoParents | None = None,
 ) -> Record:
     """For the simulator, which has no real files: weights of any size stay in the record."""
-    result = score(problem, id, structure, parents, settings)
+    result = score(problem, id, structure, parents, settings, no_parents)
     return sealed(id, structure, parents, result, origin, may_bundle=False)
 
 
 def score(
-    problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent], settings: ProblemSettings = _ONE_OBJECTIVE
+    problem: Problem,
+    id: bytes,
+    structure: bytes,
+    parents: Sequence[Parent],
+    settings: ProblemSettings = _ONE_OBJECTIVE,
+    no_parents: NoParents | None = None,
 ) -> Checked:
     """If the first parent has this very id, it is an old run's result, which is scored again in its own place."""
     candidates = list(map(_candidate, parents))
@@ -191,7 +198,7 @@ def score(
     if old and hasattr(problem, "rescore"):
         result = rescored(problem, old, candidates)
     else:
-        result = problem.evaluate(_decode_structure(structure), candidates)
+        result = problem.evaluate(_decode_structure(structure), candidates if no_parents is None else no_parents)
     if job.fault:
         raise job.fault
     if not isinstance(result, Result):

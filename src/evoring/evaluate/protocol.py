@@ -201,6 +201,7 @@ class Scored(Message, frozen=True):
     metrics: Metrics | None = None
     traits: Traits | None = None
     subject: Subject | None = None  # only in a spool
+    missed_parents: bool = False  # for `Reproduce`; see `no_parents`
 
 
 def settled(doubted: Scored, record: Record) -> Scored:

@@ -74,6 +74,5 @@ class Seeded:
             result: Result = rescored(self._problem, deepcopy(self._by_structure[encoded]), parents)
             return result
         # To the ring a seed's child is a random structure, with no parents. But one that inherits names its parent.
-        return self._problem.evaluate(
-            structure, parents or [deepcopy(seed) for seed in self._seeds if seed.id.encode() in encoded]
-        )
+        named = [seed for seed in self._seeds if seed.id.encode() in encoded]
+        return self._problem.evaluate(structure, deepcopy(named) if named and not parents else parents)

@@ -33,6 +33,11 @@ class Baseline(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_f
     draws: tuple[tuple[float, ...], ...] = ()  # the objectives of each. Empty if the function gives no fresh draws
     flagged: tuple[Flagged, ...] = ()
 
+    @property
+    def is_cached(self) -> bool:
+        """Each process keeps to its first draw of a structure."""
+        return bool(self.structure) and not self.draws
+
     def merged(self, other: "Baseline") -> "Baseline":
         """The earlier, with what either has flagged. Any order of merges gives the same."""
         first = min(self, other, key=lambda each: (not each.structure, each.began, each.structure, each.draws))

@@ -8,7 +8,10 @@ from evoring.model import views
 from evoring.model.search import ProblemSettings
 
 TARGET_ERRORS = 2  # standard errors by which a mean must pass a target, as one of many means would pass it by luck
-ONE_DRAW = "That is one draw, and may be luck: the run is too short or too slow to repeat it, or it inherits weights"
+ONE_DRAW = (
+    "That is one draw, and may be luck: the run is too short or too slow to repeat it, or its function uses parents or "
+    "caches its scores"
+)
 
 
 class Measured(msgspec.Struct, frozen=True):

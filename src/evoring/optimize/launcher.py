@@ -265,7 +265,8 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         return
     read = inputs.with_present_listings(outcome.saved_function(folder).read)
     result = outcome.stored(folder) if request.reevaluations != 0 else None
-    if result is None or (request.reevaluations is None and result.has_a_winner):
+    baseline = baseline_of(run, folder.all_data())
+    if result is None or (request.reevaluations is None and (result.has_a_winner or baseline.is_cached)):
         _require_unchanged(read)
         _note_failed_repeats(result.reevaluated if result else [])
         return
@@ -273,7 +274,7 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
     if (saved := outcome.saved_ranking(folder, result.evaluations)) is None or saved.budget != budget:
         _let_caller_interrupt()
         _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")
-        run = run.with_baseline(baseline_of(run, folder.all_data()))
+        run = run.with_baseline(baseline)
         ranking = reevaluate(run, result.top, budget, request.workers, _ignore)
         _require_unchanged(read)
         _note_failed_repeats(ranking)

@@ -147,10 +147,11 @@ class Evaluator(Protocol):
     def withdraw(self, jobs: Collection[int] | None = None) -> None:
         """Drop these jobs, or all that are not urgent, unless they have begun. Each gives `Failed` with WITHDRAWN."""
 
-    async def draw(self, samples: Sequence[tuple[Record, ...]]) -> dict[bytes, list[float | None]]:
+    async def draw(self, samples: Sequence[tuple[Record, ...]]) -> dict[bytes, list[float | None]] | None:
         """Evaluates results afresh, each with the parents that follow it. Gives their fitness by id; None: it failed.
 
         They count as no evaluations. There are fewer if this machine cannot evaluate, or its check doubts them.
+        It gives None if the problem caches its scores, or looks for parents that a sample lacks.
         """
 
     async def works(self) -> bool:

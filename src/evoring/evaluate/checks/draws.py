@@ -26,29 +26,36 @@ class Draws:
         self._check, self._workers = check, workers
         self._vouched: Fingerprints | None = None  # the latest inputs
 
-    async def make(self, samples: Sequence[Sample]) -> dict[bytes, list[float | None]]:
+    async def make(self, samples: Sequence[Sample]) -> dict[bytes, list[float | None]] | None:
         """As `Evaluator.draw`."""
+        if self._check and self._check.shifts.baseline.is_cached:
+            return None
         drawn: dict[bytes, list[float | None]] = {}
-        turns = iter(samples)
+        turns, inheriting = iter(samples), set[bytes]()
 
         async def work(worker: Subject, is_ready: Callable[[], bool]) -> None:
             while await _comes_true(is_ready, lambda: not length_hint(turns)) and (sample := next(turns, None)):
-                await asyncio.wait([task := worker.spawn(self._one(worker, sample))])
-                if not (found := [None] if task.cancelled() else task.result()):  # cancelled: the worker has died
+                await asyncio.wait([task := worker.spawn(self._one(worker, sample, inheriting))])
+                found = [None] if task.cancelled() else task.result()  # cancelled: the worker has died
+                if inheriting or not found:
                     break
                 drawn.setdefault(sample[0].id, []).extend(found)
 
         await asyncio.gather(*(work(*each) for each in self._workers))
+        if inheriting:
+            return None
         if self._check and drawn:
             await self._check.shifts.verify(again=True)
         return drawn
 
-    async def _one(self, worker: Subject, sample: Sample) -> list[float | None]:
+    async def _one(self, worker: Subject, sample: Sample, inheriting: set[bytes]) -> list[float | None]:
         """Empty if the machine is at fault."""
         if check := self._check:
             check.overruns = 0  # or a leader that hangs now and then would double the timeout each time
         if isinstance(found := await worker.repeat(sample, ANY_SCORE), Failed):
             return [None] if found.began and found.error not in (WITHDRAWN, LACKS_WEIGHTS) else []
+        if found.missed_parents:
+            inheriting.add(sample[0].id)
         if check and not (found.inputs == self._vouched and check.trusts(found.inputs)):
             if not await check.vouches_for(worker, found.inputs):
                 return []

@@ -35,14 +35,17 @@ def repeating(check: Check | None) -> Repeating:
 async def repeat_record(check: Check, finder: Subject, other: Subject, best: Best) -> Record:
     """Gives the record, or the result on which its repeats agree instead. If the machine is refused, it never returns.
 
-    A repeat that keeps failing shows no difference, and neither does one that lacks the record's parents.
+    A repeat that keeps failing shows no difference, and neither does one that misses the record's parents.
     """
     reference = asyncio.ensure_future(check.reproduce_the_reference(finder))
     try:
         record, parents = best()
         if other is finder and await _has_ended_a_job(check, reference):
             record, parents = best()
-        scale = check.reproduction.scale if len(parents) == len(record.open().parents) else ANY_SCORE
+        scale = check.reproduction.scale
+        if len(parents) != len(record.open().parents):
+            parents, without = (), await other.repeat((record,), ANY_SCORE)
+            scale = scale if isinstance(without, Repeat) and not without.missed_parents else ANY_SCORE
         found: list[Repeat] | None = []
         for _ in range(TRIES):
             if (found := await check.reproduction.repeats(other, (record, *parents), scale, insist=False)) != []:

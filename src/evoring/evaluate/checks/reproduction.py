@@ -31,6 +31,7 @@ class Repeat(msgspec.Struct, frozen=True):
     record: Record
     inputs: Fingerprints
     agrees: bool
+    missed_parents: bool = False  # the result had some, the sample had none, and the problem looked for them
 
 
 class Subject(Protocol):

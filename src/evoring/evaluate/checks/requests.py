@@ -55,7 +55,7 @@ class Requests:
         if isinstance(answer, protocol.Scored) and answer.record:
             self._repeats.add(sample, answer)
             self.drafts.add(answer.record)
-            return Repeat(answer.record, answer.inputs, bool(answer.agrees))
+            return Repeat(answer.record, answer.inputs, bool(answer.agrees), answer.missed_parents)
         if isinstance(answer, protocol.Raised) and answer.lacks:
             return Failed(answer.job, LACKS_WEIGHTS, "", answer.seconds)
         self._repeats.add(sample, failure := answer if isinstance(answer, Failed) else failure_of(answer))

@@ -15,6 +15,7 @@ import msgspec
 
 from evoring.evaluate import problem, protocol, weights
 from evoring.evaluate.checks.values import values_of
+from evoring.evaluate.no_parents import no_parents_for, were_missed
 from evoring.evaluate.problem import Parent
 from evoring.evaluate.protocol import (
     BREEDS,
@@ -419,12 +420,14 @@ class Worker:
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code
             )
             job = claimed.id, body.structure, [*map(Parent, parents)]
-            found = problem.sealed(*job, problem.score(self._problem, *job, self._settings), origin)
+            no_parents = no_parents_for(claimed, parents)
+            found = problem.sealed(*job, problem.score(self._problem, *job, self._settings, no_parents), origin)
             inputs = self._inputs.fingerprints()
             self._trials.finish(keep=False)
             agrees = problem.reproduces(self._problem, claimed, found, self._tolerance, scale)
             repeat = protocol.Scored(CHECK_JOB, found, time.monotonic() - began, began=origin.time, agrees=agrees)
-            return msgspec.structs.replace(protocol.settled(repeat, found), inputs=inputs)
+            repeat = protocol.settled(repeat, found)
+            return msgspec.structs.replace(repeat, inputs=inputs, missed_parents=were_missed(no_parents))
         except BaseException as error:
             self._inputs.fingerprints()  # or what it has read would count for the next
             error = self._trials.fail(error, keep=False)

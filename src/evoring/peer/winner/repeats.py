@@ -35,7 +35,7 @@ PATIENCE_S, SLOWER = 30.0, 10  # a batch may take this long, and so many times w
 class Batch(Message, frozen=True):
     fitness: dict[bytes, list[float | None]] = field(default_factory=dict)  # by id; None: it failed
     is_pending: bool = False
-    inherits: bool = False  # and the problem has no `rescore`
+    inherits: bool = False  # from a parent, and the problem has no `rescore`; or it caches its scores
 
 
 class AskBatch(Request[Batch], frozen=True):
@@ -108,7 +108,8 @@ class Repeats:
                 return Batch(inherits=True)
             samples = [sample for sample in found if sample for _ in range(counts[sample[0].id])]
             self._ctx.rng.shuffle(samples)  # so that a machine which drifts favours none
-            return Batch(await self._evaluator.draw(samples))
+            drawn = await self._evaluator.draw(samples)
+            return Batch(inherits=True) if drawn is None else Batch(drawn)
 
     async def _sample(self, id: bytes, held: AsyncExitStack) -> tuple[Record, ...] | None:
         """None if it has been displaced, or is out of reach. Empty if it cannot be repeated.
@@ -122,7 +123,7 @@ class Repeats:
                 return record, record
             if inherits(found.summary.structure, map(bytes.hex, found.summary.parents)):
                 return ()
-            return (seal(id, found.summary.structure, (), Result(0.0)),)
+            return (seal(id, found.summary.structure, tuple(found.summary.parents), Result(0.0)),)
         return None
 
     def _drop_earlier_rounds(self) -> None:

@@ -18,6 +18,7 @@ from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.draws import Draws
 from evoring.evaluate.checks.reproduction import Repeat, Works
 from evoring.evaluate.checks.samples import Sample
+from evoring.evaluate.no_parents import no_parents_for, were_missed
 from evoring.evaluate.protocol import (
     BREEDS,
     EVALUATIONS,
@@ -99,6 +100,7 @@ class Logged:
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         fitness, traits, now = None, None, self._now()
+        kind: Any = "new" if type(parents) is list and parents else "fill"  # it must not look into `NoParents`
         try:
             result = self._problem.evaluate(structure, parents)
             fitness = fitness_of(result) if math.isfinite(fitness_of(result)) else None
@@ -108,9 +110,7 @@ class Logged:
         finally:
             id, cost_s = structure_id(structure).hex(), self._cost_s
             times = now - cost_s, now
-            self._log(
-                Evaluation(*times, *self._process, id, "new" if parents else "fill", fitness, cost_s, traits=traits)
-            )
+            self._log(Evaluation(*times, *self._process, id, kind, fitness, cost_s, traits=traits))
 
 
 @dataclass
@@ -270,9 +270,9 @@ class Evaluator:
             queue.extend(kept)
         self.emit([Failed(job, WITHDRAWN, "", 0.0) for order in dropped for job in order.jobs], at_once=True)
 
-    async def draw(self, samples: Sequence[Sample]) -> dict[bytes, list[float | None]]:
+    async def draw(self, samples: Sequence[Sample]) -> dict[bytes, list[float | None]] | None:
         began, drawn = self.loop.clock.now, await self._draws.make(samples)
-        for id, fitness in drawn.items():
+        for id, fitness in (drawn or {}).items():
             self.log.record(Repeated(began, self.loop.clock.now, id.hex(), tuple(fitness)))
         return drawn
 
@@ -482,9 +482,10 @@ class _Worker:
         problem, origin = self._pool.unlogged, claimed.open().origin or Origin(0, 0.0, "")
         try:
             structure, cached = claimed.open().structure, [*map(user_code.Parent, parents)]
-            found = user_code.evaluate(problem, claimed.id, structure, cached, origin, self._pool.settings)
+            no_parents = no_parents_for(claimed, parents)
+            found = user_code.evaluate(problem, claimed.id, structure, cached, origin, self._pool.settings, no_parents)
             agrees = user_code.reproduces(problem, claimed, found, self._pool.tolerance, scale)
-            resolve(answer, Repeat(found, self._pool.installation.inputs, agrees))
+            resolve(answer, Repeat(found, self._pool.installation.inputs, agrees, were_missed(no_parents)))
         except Exception as error:
             resolve(answer, Failed(0, *_describe(error), cost_s, isinstance(error, Infeasible)))
         self.wake()
