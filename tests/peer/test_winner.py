@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model.search import ArchiveSettings, StopRules
-from evoring.peer.winner import hub
+from evoring.model.winner import Measured
+from evoring.peer.winner import budget, hub
+from evoring.peer.winner.contest import Arm, Contest
 from evoring.proving.faults import Continue, Kill, Partition, PowerLoss, Stop
 from evoring.proving.history import Call, Evaluation, Listing
 from tests.peer.fixtures.winner import Gaussian, last_status, noisy, repeats
@@ -111,6 +113,24 @@ def test_the_winner_outlasts_a_power_cut_and_a_partition_and_a_continued_run_fin
     assert all(winner for (time, _), winner in seen.items() if time > run.zero_s + 10)
     (continued, *_), measured = events(run, "continued"), events(run, "measured")
     assert measured[-1].time > continued.time and last_status(run).winner.mean == measured[-1].fields["mean"]
+
+
+def test_the_winner_of_a_continued_run_is_from_the_whole_search_though_the_first_end_used_all_repeats():
+    faults = (Continue(at_s=30, to={"evaluations": 1900}),)
+    run = watch(noisy(StopRules(evaluations=1300), faults=faults), problem=Gaussian())
+    searched = max(each.end for each in run.history.all(Evaluation))
+    assert searched < events(run, "chosen")[-1].time and last_status(run).evaluations == 1900
+    assert last_status(run).winner.mean == events(run, "measured")[-1].fields["mean"]
+
+
+def test_a_wide_and_slow_ring_ends_with_a_contest_if_its_winner_is_stale_or_one_was_cut_short():
+    def at_the_end(contest, evaluations):
+        return budget.at_the_end(contest, budget.Pace(evaluations, 200, 200, 60.0), is_stopped=False)
+
+    early = Contest(winner=Measured(b"", b"0", 0.0, 1.0, 20, 0), repeats=40, evaluations=800)
+    assert at_the_end(early, 1500).size == 128 - 40 and not at_the_end(early, 900)
+    assert at_the_end(Contest(arms=(Arm(b""),), evaluations=800), 900) and not at_the_end(Contest(), 700)
+    assert budget.during_the_run(early, 1700, False) and not budget.during_the_run(early, 1500, False)
 
 
 @pytest.mark.parametrize("most_kills", [2, 1000])

@@ -58,6 +58,7 @@ def advice(shift: Shift, run: Run) -> str:
         anew, declare = "use `evoring fork --rescore`", f"set `measured = {measured}` under [problem]"
     remedy = f"Restore what the function reads, or mend this machine, and resume. To score all results again, {anew}"
     is_declared = run.problem.may_be_measured(shift.objective)
+    remedy += ". What each evaluator draws only once, such as a split of the data, needs a fixed seed"
     return remedy if is_declared else f"{remedy}. If it varies with the machine, as a time does, {declare}"
 
 

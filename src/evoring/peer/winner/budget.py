@@ -7,7 +7,7 @@ See journal/noisy-winner.md.
 
 from typing import NamedTuple
 
-from evoring.peer.winner.contest import Contest, Plan, measuring
+from evoring.peer.winner.contest import NO_END, Contest, Plan, measuring
 
 SHARE = 0.03
 SHORT_SHARE, SHORT_REPEATS = 0.1, 128
@@ -15,6 +15,7 @@ LEAST, MOST = 20, 8192  # repeats in one contest
 PER_PEER, TEST_DRAWS = 40, 5  # the repeats that a peer gets in a round, if there is time; and the draws of its test
 GROWTH = 0.5  # a contest waits until it can have this share of all repeats so far, so that each is the surer
 SPACING = 1.05  # of the evaluations, between two. Every winner is archived for good, so their number must stay small
+STALE = 1.25  # likewise. A search that has grown by more since its last contest gets another at its end, however slow
 ENDING_S, STOPPING_S = 10.0, 4.0  # that the last may take however short the run; and at most, after an operator's stop
 
 
@@ -30,23 +31,25 @@ def allowed(evaluations: int) -> float:
 
 
 def during_the_run(contest: Contest, evaluations: int, may_have_its_target: bool) -> Plan | None:
-    """None unless one is due. A single draw beyond the target calls for one whenever the run has doubled."""
+    """None unless one is due. A winner, or a single draw beyond the target, calls for one once the run has doubled."""
     earned = int((allowed(evaluations) - allowed(contest.evaluations)) / 2)
     is_due = earned >= max(PER_PEER, min(GROWTH * contest.repeats, MOST))
     is_due &= evaluations >= SPACING * contest.evaluations
-    if not (is_due or (may_have_its_target and evaluations > 2 * contest.evaluations)):
+    if not (is_due or ((may_have_its_target or contest.winner) and evaluations > 2 * contest.evaluations)):
         return None
     size = max(LEAST, min(earned, MOST))
     return Plan(size, max(2, size // PER_PEER), PER_PEER)
 
 
 def at_the_end(contest: Contest, pace: Pace, is_stopped: bool) -> Plan | None:
-    """None if it would be too small, or too slow.
+    """None if it would be too small, or too slow, unless the winner is stale or the end has cut a contest short.
 
     The search has ended, so the evaluators that have no part in a round idle. It may therefore take only as long as
     all of them would need for the repeats that are left.
     """
     left = allowed(pace.evaluations) - contest.repeats
+    if contest.closed > NO_END and left < PER_PEER and pace.evaluations > SPACING * contest.evaluations:
+        left = max(PER_PEER, allowed(pace.evaluations - contest.evaluations))  # an earlier end has used them up
     waves = max(left / pace.evaluators, ENDING_S / pace.evaluation_s)  # evaluations, one after another
     waves = min(waves, STOPPING_S / pace.evaluation_s) if is_stopped else waves
     draws = waves * pace.evaluators / pace.peers  # that a peer has time for
@@ -54,4 +57,7 @@ def at_the_end(contest: Contest, pace: Pace, is_stopped: bool) -> Plan | None:
     size = int(min(left, MOST, draws * pace.peers * per_peer / (per_peer + TEST_DRAWS)))
     rounds = int(min(waves, draws / (per_peer + TEST_DRAWS), max(2, size // PER_PEER)))
     is_less_sure = contest.winner is not None and 2 * measuring(size) < contest.winner.repeats
-    return None if size < LEAST or rounds < 2 or is_less_sure else Plan(size, rounds, per_peer)
+    if size >= LEAST and rounds >= 2 and not is_less_sure:
+        return Plan(size, rounds, per_peer)
+    is_stale = contest.arms or (contest.winner and pace.evaluations > STALE * contest.evaluations)
+    return Plan(max(LEAST, size, int(min(left, 2 * pace.evaluators))), 2, 1) if is_stale and not is_stopped else None

@@ -77,9 +77,10 @@ def _at_the_finish(facts: Facts, reads: list[Call]) -> Iterator[Breach]:
 
 
 def _too_many(facts: Facts) -> Iterator[Breach]:
-    """A fault may have a round played again, and a target calls for contests of its own."""
+    """A fault may have a round played again, and a target calls for contests of its own. So may a continuation."""
     batches, made = facts.history.all(Repeated), len(facts.history.all(Evaluation))
     if batches and facts.is_calm(batches[0].begin, facts.ended) and facts.setup.stop.target_fitness is None:
         repeats = sum(len(each.fitness) for each in batches)
-        if repeats > max(MOST_SHARE * made, min(SHORT_SHARE * made, SHORT_REPEATS)):
+        allowed = max(MOST_SHARE * made, min(SHORT_SHARE * made, SHORT_REPEATS))
+        if repeats > allowed + SHORT_REPEATS * sum(each > 0 for each in facts.continuations):
             yield Breach(batches[-1].end, (), f"the ring made {repeats:,} repeats for {made:,} evaluations")
