@@ -81,12 +81,22 @@ A repeat is a request of the machine's check, not a job. So it was already in no
 - **The watchdog** would have called a last contest of over a minute a stall, and advised a restart.
 - **The simulator's noise** was seeded by the process and the time, so repeats that began together would have been equal.
 
+### What a second model found
+
+- **A stale winner.** A run is allowed 128 repeats from 1,280 evaluations up to 4,266. So `minimize` with 1,300, resumed to 4,000, had none left and returned the same point, at 0.047 where single draws with noise of 0.01 had reached -0.013.
+  A wide ring with slow evaluations, which skips its last contest, could likewise end a run of 5,000 with the winner of evaluation 800. Now a continuation has repeats of its own, a winner calls for a contest once the run has doubled,
+  and the last contest is held in two rounds, however slow, if the run has grown by a quarter or its end has cut one short. The checker's bound on repeats therefore grows by 128 for each continuation.
+- **Parents that the structure does not name.** A child that went on from `parents[0].weights` was repeated without them, and weights that score 11 were reported at -0.07 +/- 0.05. A repeat now gets an empty sequence that notes any look at it.
+  That errs on the safe side: a problem that only logs its parents gets one draw as its answer, until it has `rescore`. Real parents are mostly gone by then, and stand-ins would change the score.
+- **Cached scores.** A function that keeps to its first draw in each process was "measured" at 2.36 with an error of 0, for a true 0. The baseline had already found that out, and such a run's answer is now one draw.
+  A new process for each repeat would be right too, but costs a constructor each time.
+
 ### Choices that were not measured
 
 - A contest may replace the winner by a worse one, and its fresh figure then shows that. Keeping the better of the two figures would choose by them. The last winner instead enters with its old mean, and is not dropped before the last choice.
 - A target needs the mean less two standard errors, since the run looks at many means. The last contest then measures anew if the budget allows, so the final figure can be below the target.
 - Entrants are the top of the leaderboard. Under noise that differs between structures, those are the wildest, and a steady one further down is never tried.
-- The last contest may take as long as all evaluators would need for its repeats, or 10 s. A wide ring with slow evaluations therefore ends with the winner of its last contest during the run, or with one draw.
+- The last contest may take as long as all evaluators would need for its repeats, or 10 s. A wide ring with slow evaluations may therefore end with a recent winner from during the run, or with one draw.
 
 ### Numbers
 

@@ -69,6 +69,6 @@ A stopped folder or a backup may have a record that had no repeat. A fork or a r
 
 - A wrong score below the best. The next reference finds its machine.
 - A machine that is wrong every time for this structure, and right for the reference.
-- A fluke whose repeat fails three times, or whose parents' weights are gone. Only the reference vouches for it.
+- A fluke whose repeat fails three times, or whose parents are gone if its problem looks at them. Only the reference vouches for it.
 - A fluke in a later objective alone, which may be a measured time. A fluke in a niche or inside the front is no record.
 - A fluke that was released below a record that had passed, if that record is then lost with all its copies.

@@ -18,8 +18,10 @@
 | It wrote into open archives | Nothing is compared then, and the call says so |
 | It changed the objects of the space, and so differed from itself | It gets copies, and the originals only to confirm a difference |
 | Its writes and imports made the next noisy call refuse the folder | The stamps are taken again, and the project's modules are forgotten |
+| A second call was refused as another search, if the function counted its calls, fitted a global model or loaded its data on first use | The caller hashes the function before and after, and takes those changes out when it resumes that folder (`own_changes.py`) |
 | Noise took 120 calls to tell apart | Of a noisy search, only scores that came out twice are tried |
 
-What it does to global variables stays, and so does a library that it starts, such as JAX.
+What it does to global variables stays, and so does a library that it starts, such as JAX. Putting the values back could undo another thread's work.
+A search that begins later in that process has the changed values in its identity, since data that the caller has loaded is read by no evaluator. A new process that lacks them cannot resume it without a `version`.
 
 **What is left.** A sample can miss a penalty that is neither the worst score nor a common one, and in a noisy search one that varies. Evaluations of over 10 minutes are not compared, and the call says so.
