@@ -57,6 +57,21 @@ def test_a_shift_ends_the_call_and_its_last_results_stay_flagged_until_they_are_
         assert minimize(loss, Float(0, 1), evaluations=50, start_from="a", dir="b", **NOISY).top[0].fitness > -25
 
 
+def test_a_search_resumes_once_its_function_is_restored_though_nearly_all_its_results_are_of_the_shift():
+    shared = mmap.mmap(-1, 1)
+
+    def loss(x):
+        shared[0] |= x == 6 / 128 and shared[0] != 2
+        return SystemRandom().gauss(-50 * (shared[0] == 1))
+
+    options = {"points": [each / 128 for each in range(1, 101)], "dir": "a", **NOISY}
+    with pytest.raises(InvalidInput, match="flagged"):
+        minimize(loss, Float(0, 1), evaluations=100, **options)
+    shared[0] = 2
+    with pytest.warns(UserWarning, match="Scores had shifted"):
+        assert minimize(loss, Float(0, 1), evaluations=110, **options).evaluations == 110
+
+
 @pytest.mark.filterwarnings("ignore:no leader of this noisy search")
 def test_a_function_that_caches_its_scores_is_not_held():
     cached = functools.cache(lambda x: random.random())

@@ -5,6 +5,8 @@ import time
 import msgspec
 from msgspec.structs import replace
 
+from evoring.model.rows import Evaluation
+
 MOST_FLAGGED = 200
 NAMED = 5
 RESCORE = "`evoring fork --rescore` scores all results again, as does start_from under minimize."
@@ -18,6 +20,9 @@ class Flagged(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=Tru
     until: float = 0.0
     objective: str = ""  # that had shifted
     was_measured: bool = False
+
+    def has(self, row: Evaluation) -> bool:
+        return row.peer == self.peer and self.since <= row.time <= self.until
 
     def in_words(self) -> str:
         since, until = (time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(each)) for each in (self.since, self.until))

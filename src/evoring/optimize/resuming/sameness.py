@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from evoring.evaluate.checks.admission import AFFORDABLE_S
 from evoring.evaluate.checks.figures import VIOLATION, beside_repeats, measured, steady_change, without_violation
 from evoring.evaluate.checks.hashing import comparable
+from evoring.evaluate.checks.memory import baseline_of
 from evoring.evaluate.checks.state import VARYING_ADVICE
 from evoring.evaluate.problem import is_close
 from evoring.evaluate.project.contents import differing, some_of
@@ -74,9 +75,10 @@ def _difference_in_some(folder: RingFolder, run: Run, request: Request, note: Ca
             return None
         note("evaluating some old results again, to see that the function is the same")
     rows = _rows(folder, run)
-    samples, traits = _samples(folder, run, rows)
+    flagged = baseline_of(run, folder.all_data()).flagged  # their scores are not the function's
+    samples, traits = _samples(folder, run, [row for row in rows if not any(each.has(row) for each in flagged)])
     if not samples:
-        return _mended(run, rows[:1], 1) if rows and _has_ended(folder, request) else None
+        return _mended(run, rows[:1], 1) if rows and not flagged and _has_ended(folder, request) else None
     found = other_scores(run, request, samples, () if request.voucher == voucher_for(run) else traits)
     return _with_remedy(found, run)
 
