@@ -516,5 +516,6 @@ One still passes P8: a best that has had no copy for minutes in a calm ring is e
 
 | Test | Change | Why |
 |---|---|---|
+| The checker's bound on repeats | Allows 128 more for each continuation | [A continued run kept its first winner](noisy-winner.md#what-a-second-model-found), as its first end had used all repeats |
 | `ring/test_history.py`, on `reevaluate` | Expects the winner in the export, not the advice to give `--reevaluations` | Its run now has one. `ring/test_winner.py` demands the advice of a run that has none |
 | `optimize/test_minimize.py`, on evaluating the leaders once | Counts the repeats of leaders, with the same bounds, where it counted all further calls | The baseline's draws and the caller's sample are further calls too |
