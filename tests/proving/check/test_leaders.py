@@ -54,6 +54,19 @@ def test_only_a_record_is_excused_and_only_for_one_repeat(time, shown_before, ou
     assert top(story, time, [shown_before]) == outcome
 
 
+@pytest.mark.parametrize(("killed_at", "time", "outcome"), [(40, 30, "breached"), (25, 45, "not exercised")])
+def test_a_crash_of_a_records_finder_excuses_only_the_lists_after_it(killed_at, time, outcome):
+    """Its evaluation took 10 s, so it is not late before 50."""
+    story = found(THIRD, at=5, repeats_records=True)
+    story.event(8, 0, "record_repeated", id=THIRD[0], fitness=THIRD[1], again=THIRD[1])
+    story.event(8, 0, "replicated", id=THIRD[0], fitness=THIRD[1], holders=[4, 5, 6])
+    story.call(14, 1, "best", [THIRD])
+    story.evaluate(20, 0, *SECOND, cost_s=10)
+    story.kill(killed_at, 0)
+    story.launch(killed_at + 1, 0)
+    assert top(story, time, [THIRD], exact_to=0) == outcome
+
+
 def test_ties_may_be_broken_in_any_way():
     assert top(found(BEST, SECOND, THIRD, (key(4), 7.0)), 26, [BEST, SECOND, THIRD]) == "kept"
 

@@ -57,6 +57,7 @@ class Outbox:
         self.highest_score = -math.inf  # of all that were posted
         self.restoring_since = math.inf  # until that has ended, the saved outbox may have any result
         self.posted = AutoResetEvent()
+        self.delayed_since = math.inf  # of the results that waited elsewhere first, until the sender has seen them
         self._ctx = ctx
         self._register = register
         self._index = index
@@ -116,7 +117,7 @@ class Outbox:
                 self.note_dropped(rank, waited_s)
             return
         if not is_withheld:
-            self.post(record, waited_s=waited_s)
+            self._post(record, False, False, waited_s)
         if record.id not in self._own_ids and rank[0] > self._floor:
             self._own_ids.add(record.id)
             heapq.heappush(own, rank)
@@ -155,6 +156,11 @@ class Outbox:
         return [(record.fitness * sign + 0.0, record.id) for record in records]
 
     def post(self, record: Record, submitted: bool = False, late: bool = False, waited_s: float = 0.0) -> None:
+        if waited_s:
+            self.delayed_since = min(self.delayed_since, now() - waited_s)
+        self._post(record, submitted, late, waited_s)
+
+    def _post(self, record: Record, submitted: bool, late: bool, waited_s: float) -> None:
         """A result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
         if record.violation:
             assert not submitted

@@ -123,7 +123,7 @@ class Migration:
         outbox = self._outbox
         self._ctx.spawn(self._better.run())
         while True:
-            if now() - self._sorted_at >= self._sort_every_s():
+            if now() - min(self._sorted_at, outbox.delayed_since) >= self._sort_every_s():
                 self._sort()
             while self._unsent and self._writer.has_enough_peers():
                 record = self._unsent.popleft()
@@ -135,7 +135,11 @@ class Migration:
                     others = self._take_others_for(record) if self._sort_every_s() == OUTRUN_S else []
                     self._window.enter(record.id, sum([each.size for each in others], record.size))
                     self._ctx.spawn(self._deliver(record, others))
-            await outbox.posted.wait(self._ctx.tick_in(RETRY_S) if outbox else 3600)
+            await outbox.posted.wait(min(self._ctx.tick_in(RETRY_S), self._delayed_due_in_s()) if outbox else 3600)
+
+    def _delayed_due_in_s(self) -> float:
+        """A record has spent a round of the hub on its repeat, and would be overdue after a whole one here (P8)."""
+        return max(self._outbox.delayed_since + OUTRUN_S - now(), LATE_S)
 
     def _sort_every_s(self) -> float:
         """Only what was there at a sort is sent."""
@@ -168,7 +172,7 @@ class Migration:
         unsent = [record for record in unsent if record.id not in self._sharing and record.id not in self._resting]
         unsent.sort(key=lambda record: (record.id in outbox.submitted, outbox.rank(record)), reverse=True)
         unsent.sort(key=lambda record: record.id in outbox.unacknowledged)  # these may be refused for weeks
-        self._unsent, self._sorted_at = deque(unsent), now()
+        self._unsent, self._sorted_at, outbox.delayed_since = deque(unsent), now(), math.inf
 
     def _has_holders(self) -> bool:
         ctx = self._ctx

@@ -6,7 +6,7 @@ A record is a result that beats, in some objective, what clients had been shown 
 from bisect import bisect, bisect_left
 from collections.abc import Iterable, Iterator
 from itertools import accumulate
-from math import inf
+from math import ceil, inf
 
 from evoring.model.record import Traits
 from evoring.proving.check.facts import Facts
@@ -78,9 +78,15 @@ class Records:
                 yield due, min(until, facts.checked_by(each.peer, due))
             if each.end < until and not facts.serving(each.peer, each.end, min(until, facts.ended)):
                 # A restart or an heir knows only that the record is old, and begins anew.
+                gone = self._last_served(each, end := min(until, facts.ended))
                 limit = facts.checked_by(each.peer, each.end)
-                yield each.end, min(until, limit)
-                yield max(each.end, min(until, facts.ended) - (limit - each.end)), min(until, facts.ended)
+                yield gone, min(until, limit)
+                yield max(gone, end - (limit - each.end)), end
+
+    def _last_served(self, result: Evaluation, end: float) -> float:
+        """By its finder, to the second. A fault excuses no list that was read before it."""
+        found, seconds = result.end, range(1, ceil(end - result.end))
+        return found + bisect(seconds, False, key=lambda s: not self._facts.serving(result.peer, found, found + s))
 
     def _scores(self, fitness: float, traits: Traits | None) -> list[float]:
         values = traits.objectives if traits and traits.objectives else (fitness,)
