@@ -13,6 +13,7 @@ from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.narrow_uplinks import narrow
 from tests.peer.fixtures.repairable_acknowledgements import seconds_acknowledged_on_a_narrow_link
 from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting
+from tests.peer.fixtures.unmeasured_links import answers_in_turn, share_one_uplink
 from tests.peer.watched import calm
 
 
@@ -39,29 +40,12 @@ def test_three_peers_do_not_each_count_on_all_of_the_uplink_that_they_share(monk
     assert answers[0] and not all(answers)
 
 
-def answers_in_turn(scenario, mb_s, size_bytes):
-    async def is_admitted(api):
-        await asyncio.sleep(4)
-        while (answer := api.node.writer.link.sends_in_time(size_bytes)) is None:
-            await asyncio.sleep(0.1)
-        return answer
-
-    async def script(stage, machines):
-        await asyncio.sleep(2)
-        narrow(machines, mb_s)
-        return [await ask(stage, machine, is_admitted) for machine in machines]
-
-    return follow(scenario, script, Inheriting())[1]
-
-
 @pytest.mark.parametrize("size_bytes", [10_000_000, 40_000_000, 200_000_000])
 @pytest.mark.parametrize("is_shared", [False, True])
 def test_peers_are_admitted_as_far_as_their_uplink_carries_them_all(monkeypatch, is_shared, size_bytes):
     """Each needs two fifths of a link."""
-    link = {}
-    for name in ("_link_free_at", "_short_free_at") * is_shared:
-        shared = property(lambda _, name=name: link[name], lambda _, time, name=name: link.update({name: time}))
-        monkeypatch.setattr(Socket, name, shared, raising=False)
+    if is_shared:
+        share_one_uplink(monkeypatch)
     scenario = calm(5, ISLANDS, workload=QUICK, warm_up=0, duration_s=60)
     answers = answers_in_turn(scenario, size_bytes / 10e6, size_bytes)
     assert answers[0] and sum(answers) in ((1, 2, 3) if is_shared else (5,)), answers
