@@ -86,6 +86,26 @@ The first three open seeds have [tests](../tests/known_issues/test_open_seeds.py
 On `13f45e2c`, at least 303 seeds ran, from 840100000, 840200000 (`--elastic`), 840300000 (`--zones`) and 840400000 (both). Only 840100045 fails, with "a row is written before its bundle is here".
 That was [a fault of the simulator](bugs/simulated-fetch-replaces-a-whole-file.md).
 
+### Since records are repeated
+
+All have `--peers 4-16`. A quarter of the scenarios have bundles.
+
+| Commit | First seeds, in the order of the columns | Failed, with a fixed roster | `--elastic` | `--zones` | Both |
+|---|---|---|---|---|---|
+| `53d81ab1` | 872000000, 872009000, 872007000, 872017000 | 0 of 60 | 0 of 60 | 0 of 60 | 0 of 60 |
+
+Five earlier seeds had breached P8. Four pass on that commit, but probes had ceased to draw on the peers' random streams, which shifts every search. So they were replayed on `e6771fb2`.
+
+| Seed | What |
+|---|---|
+| 993300040, `--zones` | **A record waited for two rounds.** The hub's takes up to 0.8 s, and a peer whose results outrun the floor sends every 0.9 s. A record found at 7.5 s was released at 8.5 s and had its copies at 9.3 s, so it was overdue and 3 of 5 ranks were exact. A round of sending now comes 0.9 s after a record was due, at the latest. `records-outrun-the-floor.toml`, run for 25 s, failed on 3 of 10 seeds before and on none after. Sending at each release was rejected by reading: a quick search that climbs would lose its rounds |
+| 871102022, `--zones` | An heir knows only that an adopted record is old, and calls no rank exact during its repeat, as P8 allows. The checker had learnt that in `953f3e3a` |
+| 871105021, `--elastic --zones` | Four peers share a core. A simulated peer knows an evaluation's cost and not its duration, so it called a record overdue early. Mended in the checker by the same commit |
+| 871104018 | A record of 22 s waited for over 160 s, behind evaluations of 78 to 164 s. The lists rightly called no rank exact, and the same commit excuses them. But P8 gives a record only three times its own evaluation, so that is [a known issue](../tests/known_issues/test_late_records.py) |
+| 993300023, `--zones` | Not reproduced, with or without `--peers 4-16`, on `e6771fb2` or `53d81ab1` |
+
+That commit's excuse for a restart was too wide: it began when the record was found, however much later its finder crashed. It now begins at the crash, and the three seeds still pass on `e6771fb2`.
+
 ## After 0.4.0
 
 On `6b307f9d`, 14 of 3,799 fresh seeds failed. Each is 60048772 and the four digits below. Those of the first three rows pass on that commit with only the fixes of those rows.

@@ -35,5 +35,6 @@ These are single runs on four cores. The first two rows were on a busy disk besi
 
 ## What is left
 
-The time no longer grows by rounds, but it is not within 30 s on that disk. The bytes took 14 s to come, a file waits for three syncs, and its row for the database's two, or more at a checkpoint. The guarantees therefore name five syncs for large weights.
+The time no longer grows by rounds, but it is not within 30 s on that disk. The bytes took 14 s to come, a file waits for three syncs, and its row for the database's two, or more at a checkpoint. The guarantees named five syncs for large weights for a while. That was a weaker promise and no fix, so they say two again, and the rest is [a known issue](../tests/known_issues/test_late_repair.py).
+Two are not impossible: one sync could cover content, name and row, if a start read every file of the last commit before it counted it. That was not built.
 A FUSE file system may take `syncfs` for less than an `fsync` of each file. That was not tested.
