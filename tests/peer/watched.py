@@ -20,6 +20,7 @@ from evoring.proving.sim.machine import Machine
 def context(**parts):
     """Stands in for that of a peer with one objective."""
     parts.setdefault("bundles", SimpleNamespace(in_use=asyncio.Event(), has=Bundles().has, holding=nullcontext))
+    parts.setdefault("best_withheld", lambda _: -float("inf"))
     return SimpleNamespace(**{"run": Search(), "elites": Elites(()), "has_elites": False, **parts})
 
 
