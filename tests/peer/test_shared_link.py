@@ -28,6 +28,11 @@ def test_the_other_zone_stays_current_though_the_link_narrows_to_a_third_of_the_
     assert max(ages) < 15
 
 
+def test_so_it_does_with_slower_evaluations_while_a_result_of_each_evaluator_crosses_in_a_second(monkeypatch):
+    ages, _ = ages_and_evaluations(monkeypatch, 0.8, 200_000, cost_s=2)
+    assert max(ages) < 15
+
+
 def test_no_island_loses_members_to_a_congested_link(monkeypatch):
     sizes = {peer: [] for peer in range(7)}
 
