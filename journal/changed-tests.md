@@ -519,3 +519,18 @@ One still passes P8: a best that has had no copy for minutes in a calm ring is e
 | The checker's bound on repeats | Allows 128 more for each continuation | [A continued run kept its first winner](noisy-winner.md#what-a-second-model-found), as its first end had used all repeats |
 | `ring/test_history.py`, on `reevaluate` | Expects the winner in the export, not the advice to give `--reevaluations` | Its run now has one. `ring/test_winner.py` demands the advice of a run that has none |
 | `optimize/test_minimize.py`, on evaluating the leaders once | Counts the repeats of leaders, with the same bounds, where it counted all further calls | The baseline's draws and the caller's sample are further calls too |
+
+## Leavers, forks, flights and losses, read again
+
+A model that had made none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `test_holders_after_a_drain.py` | As strict for the new rule, but no case had two peers on one machine. That hid [a bug](leaving-with-two-copies.md#two-copies-on-one-machine), and two cases are added |
+| `test_absent_heirs.py`, and its condition | Sound: no protocol leaves three copies on two disks |
+| The removal of the known issue of a narrow link | [Not justified](measuring-links-together.md#a-third-was-true-of-one-scenario). A test of it is back |
+| `test_measuring_takes_little_of_a_link_that_stays_too_slow` | Looser in bytes, as is said above. The share of 15% is the same |
+| `fork-through-a-power-cut` | It was wrong. The manual of 0.5.0 already said that `stop` puts an import off, and that no rank is exact until that ends. All its demands remain, but the import now has 80 s where it had 20 |
+| The fork of cut flights | Sound as a test of the condition. It shows only that named splits are obeyed |
+| The tests of lost entries | As strict. `test_so_is_one_that_is_no_leader` no longer runs beside promotions, which the test before it does |
+| [Exact lists beside a disk without inodes](known-faults.md) | Sound: P8 is about kept results, and the manual of 0.5.0 said that an evaluation which the disk fails is made again. The old exception could be read as waiting 2 minutes for any refused write, which the new one does not promise |

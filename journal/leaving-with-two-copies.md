@@ -36,3 +36,9 @@ One peer was fetching six states of which four were wanted, and one state went t
 
 An owner now withdraws its offer from a peer that is no longer a holder. The last state then reached the other zone at about 135 s, where it had at about 150 s (simulated, one run each, looked at every 8 s).
 The checker looks at 143 s. The scenario is `tests/proving/sim/regressions/islands-in-one-zone.toml`. A copy that another holder passes on is not withdrawn, since its owner may be down.
+
+## Two copies on one machine
+
+The first rule looked only at zones. In a ring without them, an owner and another peer of its machine passed for two copies, though they may share a disk. If the holder on a second machine was late, a drained peer went after 2 s, and took the only other copy with it.
+The two must now be on two machines, wherever P1 asks that of entries and a willing holder is on another. A model found this by reading, and `test_nor_do_two_copies_on_one_machine` stages it.
+Without a late holder it did not show: in three simulated drains of one machine of three, with weights of 20 MB, no state was ever on one machine alone.

@@ -51,3 +51,30 @@ There, zones of 3 and 4 peers make 2.5 results of 100 KB a second each, and the 
 The limit is of that scenario. With other sizes, or other numbers of evaluators, it was not measured.
 
 An uplink that over 32 peers share is still counted more than once, by each of its racks or machines. A peer that joins a round and is slowed by it stops acknowledging, but what it has acknowledged stays.
+
+## A third was true of one scenario
+
+The guarantees then said that P9's 15 s hold down to a third of the rate of new results. A model that had not written this ran the same ring with other evaluation times and sizes.
+The link narrowed 8 s and three evaluations after the start. These are the greatest ages on the first seeds, simulated.
+
+| An evaluation, and its result | The link | Its share of the larger zone's new results | That zone's four results under way cross in | Greatest ages |
+|---|---|---|---|---|
+| 2 s, 200 KB | 0.14 MB/s | 35% | 5.7 s | **43, 18 s** |
+| 4 s, 200 KB | 0.07 MB/s | 35% | 11 s | **30, 35 s** |
+| 8 s, 200 KB | 0.035 MB/s | 35% | 23 s | **46, 53 s** |
+| 0.4 s, 10 KB | 0.035 MB/s | 35% | 1.1 s | **47, 47 s** |
+| 2 s, 500 KB | 0.5 MB/s | 50% | 4 s | **26**, 12, 11 s |
+| 2 s, 2 MB | 2 MB/s | 50% | 4 s | **18**, 12, 14 s |
+| 1 s, 200 KB | 0.4 MB/s | 50% | 2 s | **15**, 9 s |
+| 1 s, 100 KB | 0.14 MB/s | 35% | 2.9 s | 11, 14 s |
+| 1 s, 1 MB | 2 MB/s | 50% | 2 s | 9, 12, 14 s |
+| 2 s, 2 MB | 4 MB/s | 100% | 2 s | 6, 7 s |
+| 8 s, 2 MB | 4 MB/s | 400% | 2 s | 4, 4 s |
+| 0.4 s, 1 MB | 3.5 MB/s | 35% | 1.1 s | 9, 8 s |
+| 0.2 s, 50 KB | 0.35 MB/s | 35% | 0.6 s | 8, 9 s |
+| 0.4 s, 10 KB | 0.35 MB/s | 350% | 0.1 s | 6, 6 s |
+
+So a share of the rate is the wrong measure. With slow evaluations, the results under way are many seconds' worth. The row of 10 KB was not traced; the ring's other traffic may fill so narrow a link.
+The argument above excuses only the third row. The guarantees now state just that condition, and the other misses are a known issue again (`tests/known_issues/test_narrow_links.py`).
+
+On real peers, three of one machine shared an uplink that `tc` held to 300 KB/s, and took submits of 100 KB for 130 s. Their acknowledged copies came to 20 s of that link, and to 31 s with 0.5.0 (one run each, on busy cores).
