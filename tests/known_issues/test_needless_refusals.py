@@ -55,3 +55,25 @@ def test_a_noisy_call_resumes_after_a_kill_that_follows_the_first_write_to_its_c
     done = call(CACHING)
     demand("cache is not as it was" not in done.stderr, done.stderr)
     assert done.returncode == 0, done.stderr
+
+
+TWO_SEARCHES = """
+import threading, time, evoring
+
+threading.Thread(target=time.sleep, args=(600,), daemon=True).start()
+seen = []
+
+def loss(x):
+    seen.append(x)
+    return x
+
+for name in "ab":
+    evoring.minimize(loss, evoring.Float(0, 1), evaluations=4, workers=1, dir=name)
+"""
+
+
+@known("the first search's sample in the caller changes a variable that is in the second one's identity")
+def test_a_script_with_a_thread_and_two_searches_of_a_function_that_keeps_a_list_can_be_run_again():
+    first, again = call(TWO_SEARCHES), call(TWO_SEARCHES)
+    assert first.returncode == 0, first.stderr
+    demand(again.returncode == 0, again.stderr)
