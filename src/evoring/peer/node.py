@@ -208,6 +208,7 @@ class Node:
             self.writer,
             self.repair,
             self.room,
+            self.index,
             self.leader_poll,
             lambda: self.progress.elapsed_s,
         )

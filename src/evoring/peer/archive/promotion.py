@@ -9,11 +9,13 @@ import math
 from collections.abc import Callable
 
 from evoring.peer.archive.budget import budget_of
+from evoring.peer.archive.index import Index
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore, Label, Segment
 from evoring.peer.archive.writes import Writer
+from evoring.peer.consensus.reconfigure import SLOW_DISK_S
 from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Span
@@ -37,6 +39,7 @@ class Promoter:
         writer: Writer,
         repair: Repair,
         room: Room,
+        index: Index,
         polls: LeaderPoll,
         elapsed_s: Callable[[], float],
     ) -> None:
@@ -46,6 +49,7 @@ class Promoter:
         self._writer = writer
         self._repair = repair
         self._room = room
+        self._index = index
         self._polls = polls
         self._elapsed_s = elapsed_s
         self._ending_since = math.inf
@@ -117,13 +121,16 @@ class Promoter:
         return due
 
     async def _promote(self, span: Span, labels: list[Label]) -> bool:
-        """Enough pins are the acknowledgement. The run may finish once one holder has been told of them."""
+        """Enough pins are the acknowledgement. A slow disk's finish does not wait for the holders to sync that too."""
         peers = self._repair.holders(span)
         holders = await self._writer.raise_retention(labels, peers, Retention.PINNED)
         copied = [label for label in labels if self._repair.are_enough(span, holders.get(label.id, []))]
         archived = [each for each in copied if not self._ctx.members.placement.lack_a_machine(holders[each.id])]
         for score, id, *_ in (each for each in archived if not each.is_repeat):
             self._ctx.log("archived", id=id.hex(), fitness=score * self._ctx.sign + 0.0, holders=holders[id])
+        if archived and self._ending_since < math.inf and self._ctx.store.patience_s > SLOW_DISK_S:
+            self._index.add(each._replace(retention=Retention.ARCHIVED) for each in archived)
+            self._ctx.spawn(self._polls.refresh())
         if archived:
             await self._writer.raise_retention(archived, peers, Retention.ARCHIVED)
         return bool(archived)

@@ -89,6 +89,8 @@ class Reconfigurer:
         """
         if self._turn.locked() or not self._register.run_state.agreement.transferred:
             self._promise_if_idle()  # it goes with the last round of the change that is ending
+        elif not (self._register.awaited or self._register.finished) and self._ctx.members.margin >= 0:
+            self._promise_if_idle()  # it goes with the last done reports
         self._ctx.spawn(self._spread_a_promise())
 
     def _promise_if_idle(self) -> None:
