@@ -123,7 +123,8 @@ def tops_are_true(record: Record, timeline: Timeline, verdict: Verdict) -> None:
         examples = [f"{kept.score} from slot {kept.slot} at {record.at(kept.time)}" for kept in absent[:3]]
         verdict.demand(not absent, f"{where} calls {exact_ranks(call)} exact but omits {len(absent)}: {examples}")
         may_be_short = timeline.disks_lost_together(0, call.end) or record.commanded("configure")
-        if (call.audit or timeline.is_calm(since, call.end)) and not may_be_short:
+        is_calm = timeline.is_calm(since, call.end) and not timeline.faults(call.start - LAG_S, call.end, "repeat")
+        if (call.audit or is_calm) and not may_be_short:
             due = min(call.request["k"], len(owed), fit)
             verdict.demand(exact_ranks(call) >= due, f"{where} calls only {exact_ranks(call)} exact in a calm ring")
 

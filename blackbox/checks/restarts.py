@@ -95,7 +95,7 @@ def states_are_fresh(record: Record, timeline: Timeline, verdict: Verdict) -> No
 def finished_results_are_kept(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     """With slow evaluations hardly any has only just returned, so the allowance of one for each evaluator can go."""
     for before, after in restarts(record, timeline):
-        is_troubled = any(fault.kind != "repeat" for fault in timeline.faults(before.start, after.start))
+        is_troubled = bool(timeline.faults(before.start, after.start))
         if record.setup.cost_s < SLOW_S or after.disk != "own" or is_troubled:
             continue
         killed = before.signalled if before.signal == "SIGKILL" else NEVER

@@ -18,11 +18,12 @@ class Timeline:
         self.started = min((command.end for command in record.commanded("start")), default=NEVER)
 
     def faults(self, start: float, end: float, *kinds: FaultKind, slot: int | None = None) -> list[Fault]:
+        """A late repeat excuses only the check that names it."""
         return [
             fault
             for fault in self.record.faults
             if fault.start <= end and fault.end >= start
-            if (not kinds or fault.kind in kinds) and (slot is None or slot in fault.slots)
+            if (fault.kind in kinds if kinds else fault.kind != "repeat") and (slot is None or slot in fault.slots)
         ]
 
     def launches(self, slot: int) -> list[Launch]:

@@ -121,24 +121,21 @@ def test_the_evaluations_of_a_peer_whose_state_is_lost_stay_counted(restarts):
     assert 2200 <= len(list(run.history.all(Evaluation))) < 2200 + 4 * 3 * 5, "each may lose its last 3 s"
 
 
-def test_a_ring_remembers_what_it_has_evaluated_though_most_of_it_is_drained_at_once(monkeypatch):
-    without_repeats(monkeypatch)  # the problem would count their calls
-    problem = Numbers(900)
-
+def test_a_ring_remembers_what_it_has_evaluated_though_most_of_it_is_drained_at_once():
     async def script(stage, machines):
         await until_finished(stage, machines[0])
         await sleep(stage, 12)
-        known = set(problem.made)
-        problem.made.clear()
+        before = len(stage.history.all(Evaluation))
         await machines[0].request("drain", tuple(range(3, 18)))
         await sleep(stage, 12)
         await machines[0].request("resume", {"evaluations": 800})
         await until_finished(stage, machines[0])
-        return known
+        return before
 
     scenario = calm(18, SMALL, ArchiveSettings(size=20), StopRules(evaluations=600), workload=QUICK, duration_s=70)
-    known = follow(scenario, script, problem)[1]
-    assert len(problem.made) == 200 and not known.intersection(problem.made)
+    run, before = follow(scenario, script, Numbers(900))
+    made = [each.id for each in run.history.all(Evaluation)]
+    assert len(made[before:]) == 200 and set(made[:before]).isdisjoint(made[before:])
 
 
 def test_what_a_leaver_has_evaluated_is_on_the_disks_soon_after_it_has_left(monkeypatch):

@@ -11,13 +11,14 @@ from evoring.peer.replication.stock import Stock
 from evoring.peer.search.aside import Aside
 from evoring.proving.faults import Drain, Kill, Retire, Stop, UnreadableDisk
 from evoring.proving.sim.bundles import Bundles
+from evoring.proving.workload import Landscape
 from evoring.results.seal.lacks import lacks_of
 from evoring.results.seal.merge import Merge
 from tests.peer.fixtures.bundles import heavy, obstacles, rest
 from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.passing_errors import members
 from tests.peer.fixtures.two_results import made
-from tests.peer.watched import events, evolving, without_repeats
+from tests.peer.watched import events, evolving
 
 AWAY = UnreadableDisk(at_s=20, for_s=60, victims="everyone", share=0, bundles="absent")
 RESTARTS = pytest.mark.parametrize("restart", [(), (Kill(at_s=50, for_s=1, victims="everyone"),)])
@@ -109,7 +110,10 @@ def test_what_a_peer_had_set_aside_is_back_though_it_has_gone_meanwhile(after_tw
 
 
 def test_a_leader_that_had_no_copy_yet_is_back_with_its_file(monkeypatch):
-    without_repeats(monkeypatch)  # its score is made up
+    def scored(workload, id, structure, fitness=Landscape.fitness):
+        return 1e6 if id == structure_id(1) else fitness(workload, id, structure)
+
+    monkeypatch.setattr(Landscape, "fitness", scored)
 
     async def script(stage, machines):
         nodes = await rest(machines, 3)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from evoring import Result
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
+from evoring.peer.orders import Failed
 from evoring.peer.ports import DiskError
 from evoring.peer.storage import blobs, schema
 from evoring.peer.storage.errors import translate
@@ -17,8 +18,8 @@ from evoring.proving.history import Evaluation
 from evoring.proving.scenario import Load, load
 from evoring.proving.sim import simulate
 from evoring.proving.sim.disk import Medium
+from evoring.proving.sim.evaluator import _Worker
 from tests.host.support import on_uvloop
-from tests.peer.watched import without_repeats
 
 
 class FileServerGoesAway:
@@ -40,7 +41,14 @@ class FileServerGoesAway:
 
 
 def test_a_ring_outlasts_a_spell_in_which_every_evaluation_fails(monkeypatch):
-    without_repeats(monkeypatch)  # the problem would count their calls
+    finish, failed_repeats = _Worker._finish_repeat, []
+
+    def note_a_failure(worker, *arguments):
+        answer = worker._repeats[0][2]
+        finish(worker, *arguments)
+        failed_repeats.append(isinstance(answer.result(), Failed))
+
+    monkeypatch.setattr(_Worker, "_finish_repeat", note_a_failure)
     calm = load("calm")
     scenario = replace(
         calm,
@@ -52,7 +60,7 @@ def test_a_ring_outlasts_a_spell_in_which_every_evaluation_fails(monkeypatch):
     run = simulate(scenario, FileServerGoesAway())
     assert run.passed, run.failure
     evaluations = run.history.all(Evaluation)
-    assert sum(each.fitness is None for each in evaluations) == 300
+    assert sum(each.fitness is None for each in evaluations) + sum(failed_repeats) == 300
     assert len({each.peer for each in evaluations[-200:] if each.fitness is not None}) == 5
 
 

@@ -1,6 +1,7 @@
 """Nothing is acknowledged that would have too few copies, or that its holders could not copy again in 30 s (P1)."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -52,10 +53,11 @@ def test_no_submit_gets_two_copies_while_a_third_member_is_still_there(monkeypat
 
 @pytest.mark.parametrize("mb_s", [0.125, 1])
 def test_measuring_takes_little_of_a_link_that_stays_too_slow(monkeypatch, mb_s):
-    call, sent = Rpc.call, []
+    """After that minute each peer measures its own link too, for its leaders."""
+    call, sent = Rpc.call, Counter()
 
     def noting(rpc, peer, request, *rest, **more):
-        sent.extend([len(request.content)] if isinstance(request, Padding) else [])
+        sent[rpc] += len(request.content) if isinstance(request, Padding) else 0
         return call(rpc, peer, request, *rest, **more)
 
     async def script(stage, machines):
@@ -64,12 +66,12 @@ def test_measuring_takes_little_of_a_link_that_stays_too_slow(monkeypatch, mb_s)
         for _ in range(120):
             stage.clock.post(stage.now(), loop, lambda: answers.add(link.sends_in_time(80_000_000)))
             await asyncio.sleep(0.5)
-        return answers, sum(sent)
+        return answers, sent.total()
 
     monkeypatch.setattr(Rpc, "call", noting)
-    run, (answers, in_a_minute) = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=70), script)
+    answers, in_a_minute = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=70), script)[1]
     assert answers == {None, False}
-    assert 0 < in_a_minute < 0.15 * 60 * mb_s * 1e6 and sum(sent) < 0.15 * run.ended_s * mb_s * 1e6
+    assert in_a_minute > 0 and max(in_a_minute, *sent.values()) < 0.15 * 60 * mb_s * 1e6
 
 
 def test_a_quick_link_with_long_round_trips_is_quick_enough():

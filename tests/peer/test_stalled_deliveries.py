@@ -13,7 +13,7 @@ from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.fixtures.stalled_deliveries import ARCHIVE, QUICK
 from tests.peer.fixtures.true_reasons import SMALL, Steps
-from tests.peer.watched import calm, events, watch, without_repeats
+from tests.peer.watched import calm, events, watch
 
 
 def test_a_run_finishes_within_30_seconds_of_a_stop_after_its_deliveries_have_stalled(monkeypatch):
@@ -31,12 +31,13 @@ def test_a_run_finishes_within_30_seconds_of_a_stop_after_its_deliveries_have_st
 
 
 def test_a_peer_that_is_cut_off_goes_on_whatever_its_backlog(monkeypatch):
-    without_repeats(monkeypatch)  # every result is a record, and it counts evaluations
     monkeypatch.setattr(migration, "LEAST_BACKLOG", 10)
     cut = Partition(at_s=0, for_s=20, victims=(0,))
     scenario = calm(3, SMALL, ARCHIVE, workload=Shape(cost_s=0.2), faults=(cut,), warm_up=1, duration_s=20)
     run = watch(scenario, problem=Steps(1), must_pass=False)
-    assert sum(each.peer == 0 and 15 < each.end < 20 for each in run.history.all(Evaluation)) > 20
+    made = sum(each.peer == 0 and 15 < each.end < 20 for each in run.history.all(Evaluation))
+    repeats = sum(15 < each.time < 20 for each in events(run, "record_repeated", 0))  # of two evaluations each
+    assert made + 2 * repeats > 20 and made > repeats
 
 
 def test_a_smaller_side_goes_on_though_one_of_its_disks_is_too_slow_to_take_copies(monkeypatch):
