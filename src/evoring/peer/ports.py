@@ -128,8 +128,11 @@ class Evaluator(Protocol):
     @property
     def repeating(self) -> Repeating: ...
 
-    async def repeat(self, best: Callable[[], tuple[Record, Parents]]) -> Record:
-        """Ahead of all jobs. Gives the record that `best` named last, or the result that this should have had."""
+    async def repeat(self, bests: Sequence[Callable[[], tuple[Record, Parents]]]) -> list[Record]:
+        """Ahead of all jobs, and side by side: the first few, up to one for each slot.
+
+        Gives the record that each named last, or the result that this should have had.
+        """
 
     def held_failures(self) -> int:
         """How many jobs have failed, and wait for their slots to show with another job that they can evaluate."""

@@ -171,10 +171,12 @@ class Check:
             self._unchecked_s = 0.0
         return is_due
 
-    async def reproduce_the_reference(self, worker: Subject) -> None:
+    async def reproduce_the_reference(self, *workers: Subject) -> None:
         async with self.state.turn:
-            typical = self.reproduction.typical()
-            await self.reproduction.reproduce(worker, typical, insist=False, suspects_results=True, with_traits=True)
+            typical, reproduce = self.reproduction.typical(), self.reproduction.reproduce
+            await asyncio.gather(
+                *(reproduce(each, typical, insist=False, suspects_results=True, with_traits=True) for each in workers)
+            )
 
     async def recheck(self, worker: Subject) -> None:
         await self.reproduce_the_reference(worker)

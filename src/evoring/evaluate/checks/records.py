@@ -5,7 +5,9 @@ which shows that it, or its whole machine, has gone wrong.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from evoring.evaluate.checks.admission import AFFORDABLE_S
 from evoring.evaluate.checks.check import Check
@@ -20,7 +22,8 @@ PATIENCE_S = 5.0
 LOOKS = 50  # in the time of one evaluation
 TAKE_IN_S = 1.0  # at most, for the peer to take a result in
 
-Best = Callable[[], tuple[Record, Parents]]  # the best record that waits, with its parents
+Best = Callable[[], tuple[Record, Parents]]  # the best record that waits in some objective, with its parents
+W = TypeVar("W")
 
 
 def repeating(check: Check | None) -> Repeating:
@@ -32,34 +35,58 @@ def repeating(check: Check | None) -> Repeating:
     return Repeating.NEVER if check.state.samples.are_resumable else Repeating.AT_THE_FINISH
 
 
-async def repeat_record(check: Check, finder: Subject, other: Subject, best: Best) -> Record:
-    """Gives the record, or the result on which its repeats agree instead. If the machine is refused, it never returns.
+def assign(finders: Sequence[W], ready: Sequence[W]) -> tuple[list[W], list[W]]:
+    """The workers that reproduce the reference, and one for each of the first records: as many as there are workers.
 
-    A repeat that keeps failing shows no difference, and neither does one that misses the record's parents.
+    So none has more than two evaluations. `finders` has one for each record, and the first of `ready` is free soonest.
     """
-    reference = asyncio.ensure_future(check.reproduce_the_reference(finder))
+    finders = finders[: max(1, len(ready))]
+    load, others = Counter(reproducers := list(dict.fromkeys(finders))), list[W]()
+    for finder in finders:
+        ranked = ((load[each] > 1, each is finder, load[each], at) for at, each in enumerate(ready))
+        others.append(ready[min(ranked)[-1]] if ready else finder)
+        load[others[-1]] += 1
+    return reproducers, others
+
+
+async def repeat_records(
+    check: Check, finders: Sequence[Subject], others: Sequence[Subject], bests: Sequence[Best], is_alone: bool
+) -> list[Record]:
+    """Side by side, one for each of `others`. If the machine is refused, it never returns."""
+    reference = asyncio.ensure_future(check.reproduce_the_reference(*finders))
     try:
-        record, parents = best()
-        if other is finder and await _has_ended_a_job(check, reference):
-            record, parents = best()
-        scale = check.reproduction.scale
-        if len(parents) != len(record.open().parents):
-            parents, without = (), await other.repeat((record,), ANY_SCORE)
-            scale = scale if isinstance(without, Repeat) and not without.missed_parents else ANY_SCORE
-        found: list[Repeat] | None = []
-        for _ in range(TRIES):
-            if (found := await check.reproduction.repeats(other, (record, *parents), scale, insist=False)) != []:
-                break
-        # A machine that can evaluate nothing may be in a test that never ends, and would hold up the finish (P5).
-        await asyncio.wait([reference], timeout=None if found else check.timeout_s(PATIENCE_S))
-        if found and not found[-1].agrees and await check.vouches_for(other, found[-1].inputs):
-            record = found[-1].record
-        if check.refusal:
-            await asyncio.Event().wait()
-        return record
+        pairs = zip(others, bests, strict=False)
+        return await asyncio.gather(*(repeat_record(check, reference, *pair, is_alone) for pair in pairs))
     finally:
         if not check.refusal:
             reference.cancel()
+
+
+async def repeat_record(
+    check: Check, reference: asyncio.Future[None], other: Subject, best: Best, is_alone: bool
+) -> Record:
+    """Gives the record, or the result on which its repeats agree instead.
+
+    A repeat that keeps failing shows no difference, and neither does one that misses the record's parents.
+    """
+    record, parents = best()
+    if is_alone and await _has_ended_a_job(check, reference):
+        record, parents = best()
+    scale = check.reproduction.scale
+    if len(parents) != len(record.open().parents):
+        parents, without = (), await other.repeat((record,), ANY_SCORE)
+        scale = scale if isinstance(without, Repeat) and not without.missed_parents else ANY_SCORE
+    found: list[Repeat] | None = []
+    for _ in range(TRIES):
+        if (found := await check.reproduction.repeats(other, (record, *parents), scale, insist=False)) != []:
+            break
+    # A machine that can evaluate nothing may be in a test that never ends, and would hold up the finish (P5).
+    await asyncio.wait([reference], timeout=None if found else check.timeout_s(PATIENCE_S))
+    if found and not found[-1].agrees and await check.vouches_for(other, found[-1].inputs):
+        record = found[-1].record
+    if check.refusal:
+        await asyncio.Event().wait()
+    return record
 
 
 async def _has_ended_a_job(check: Check, reference: asyncio.Future[None]) -> bool:

@@ -201,22 +201,24 @@ class WorkerPool:
     def repeating(self) -> Repeating:
         return records.repeating(self._check)
 
-    async def repeat(self, best: records.Best) -> Record:
+    async def repeat(self, bests: Sequence[records.Best]) -> list[Record]:
         """The worker whose job has run longest is likely to be free first."""
         assert self._check
         await self._until_one_is_ready()
-        record, _ = best()
+        found = [best()[0] for best in bests]
         slots = sorted(self._slots, key=lambda slot: (slot.is_ready, slot.running_s), reverse=True)
-        finder = next((slot for slot in slots if record.id in slot.outcomes.recent), slots[0])
-        other = next((slot for slot in slots if slot.is_ready and slot is not finder), finder)
-        (drafts := Drafts(self._check.bundles)).hold()
-        found = record
+        finders = [next((slot for slot in slots if each.id in slot.outcomes.recent), slots[0]) for each in found]
+        finders, others = records.assign(finders, [slot for slot in slots if slot.is_ready])
+        drafts = [Drafts(self._check.bundles) for _ in others]
+        for each in drafts:
+            each.hold()
         try:
-            worker = other.requests.with_own_drafts(drafts)
-            reproducer = worker if finder is other else finder.requests
-            found = await records.repeat_record(self._check, reproducer, worker, best)
+            workers = [slot.requests.with_own_drafts(each) for slot, each in zip(others, drafts, strict=True)]
+            reproducers, is_alone = [slot.requests for slot in finders], len(others) == 1 and others == finders
+            found = await records.repeat_records(self._check, reproducers, workers, bests, is_alone)
         finally:
-            drafts.release(chosen=found)
+            for each, record in zip(drafts, found, strict=False):
+                each.release(chosen=record)
         return found
 
     async def salvage(self) -> list[Spooled]:

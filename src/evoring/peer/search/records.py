@@ -2,7 +2,7 @@
 
 A *record* is a result above the ring's best, in any objective. It waits beside the outbox with its parents, as saved
 state (P2), and is posted once a result that is as good has passed a repeat. So only the best of several is repeated.
-If the repeat gives another result, that takes the record's place.
+If the repeat gives another result, that takes the record's place. The objectives' records are repeated side by side.
 
 Many peers may find records at once, as all do at the start. They ask a hub, which lets the best of each round be
 repeated and tells the others when it has passed. The hub only saves work: a peer that gets no answer goes ahead.
@@ -13,6 +13,8 @@ The records of a very slow function are listed at once, unless they would end th
 
 import asyncio
 import contextlib
+import functools
+import heapq
 import itertools
 import math
 import operator
@@ -96,7 +98,7 @@ class Records:
 
     @property
     def are_due(self) -> bool:
-        return self._best_due() is not None
+        return bool(self._bests_due())
 
     def withhold(self, record: Record, parents: Parents, seconds: float, waited_s: float) -> bool:
         """For a result that has had no repeat. False if it is to be posted now."""
@@ -136,8 +138,8 @@ class Records:
     async def run(self) -> None:
         while True:
             self._release()
-            if not self._is_repeating and (best := self._best_due()):
-                scores = self._scores(best.record)
+            if not self._is_repeating and (bests := self._bests_due()):
+                best, scores = bests[0], _highest(*(self._scores(each.record) for each in bests))
                 is_urgent = bool(self._awaited or self._is_a_goal(scores) or self._is_ending())
                 ask = AskToRepeat(self._bar(), scores, best.seconds or self._ctx.run.reference.seconds, is_urgent)
                 if best.is_listed:
@@ -174,14 +176,17 @@ class Records:
     def _may_be_the_best(self, record: Record) -> bool:
         return self._outbox.rank(record) >= self._register.run_state.best_rank
 
-    def _best_due(self) -> Unrepeated | None:
+    def _bests_due(self) -> list[Unrepeated]:
+        """The best in each objective that has a record, so that each objective takes one repeat."""
         due = [each for each in self._waiting.values() if not each.is_listed]
         if self._waiting and not due and self._is_ending() and not self._register.run_state.stop_asked:
             due = [each for each in self._waiting.values() if self._may_be_the_best(each.record)]
-        # The best in the first objective that has a record, so that each objective takes one repeat.
-        scores = [self._scores(each.record) for each in due]
-        at = next((at for at, bar in enumerate(self._bar()) if any(each[at : at + 1] > (bar,) for each in scores)), 0)
-        return max(due, key=lambda each: self._scores(each.record)[at:], default=None)
+        scored, bests = [(self._scores(each.record), each) for each in due], dict[bytes, Unrepeated]()
+        for at, bar in enumerate(self._bar()) if due else ():
+            scores, best = max(scored, key=lambda each: each[0][at:])
+            if scores[at : at + 1] > (bar,):
+                bests.setdefault(best.record.id, best)
+        return list(bests.values()) or [each for _, each in heapq.nlargest(1, scored, key=lambda each: each[0])]
 
     def _release(self) -> None:
         """Posts those that are records no longer, and drops those that too many of this peer's own have outdone."""
@@ -217,20 +222,21 @@ class Records:
             await self._repeat()
 
     async def _repeat(self) -> None:
-        def choose() -> tuple[Record, Parents]:
-            chosen.append(self._best_due() or chosen[-1])
-            return chosen[-1][:2]
+        def choose_the_first() -> tuple[Record, Parents]:
+            chosen[0] = (self._bests_due() or chosen)[0]
+            return chosen[0][:2]
 
-        if chosen := list(filter(None, [self._best_due()])):
-            began, found = now(), await self._evaluator.repeat(choose)
-            best, record = chosen[-1], chosen[-1].record
-            with self._ctx.bundles.holding([found.bundle]):
-                if found is not record and found.bundle:
-                    with contextlib.suppress(DiskError):  # it is then a result whose weights are lost
-                        await self._ctx.bundles.adopt(found.bundle)
-                fields = {"fitness": record.fitness, "again": found.fitness, "seconds": round(now() - began, 6)}
-                self._ctx.log("record_repeated", id=record.id.hex(), **fields)
-                self._settle(best, found)
+        if chosen := self._bests_due():
+            later = (functools.partial(operator.itemgetter(0, 1), each) for each in chosen[1:])
+            began, results = now(), await self._evaluator.repeat([choose_the_first, *later])
+            with self._ctx.bundles.holding([found.bundle for found in results]):
+                for best, found in zip(chosen, results, strict=False):
+                    if found is not (record := best.record) and found.bundle:
+                        with contextlib.suppress(DiskError):  # it is then a result whose weights are lost
+                            await self._ctx.bundles.adopt(found.bundle)
+                    fields = {"fitness": record.fitness, "again": found.fitness, "seconds": round(now() - began, 6)}
+                    self._ctx.log("record_repeated", id=record.id.hex(), **fields)
+                    self._settle(best, found)
         self._is_repeating = False
         self._release()
         self._on_progress()

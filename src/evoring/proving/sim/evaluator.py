@@ -230,13 +230,12 @@ class Evaluator:
     def repeating(self) -> Repeating:
         return records.repeating(self.check)
 
-    async def repeat(self, best: records.Best) -> Record:
+    async def repeat(self, bests: Sequence[records.Best]) -> list[Record]:
         assert self.check
-        record, _ = best()
         workers = sorted(self._workers, key=lambda worker: worker.busy_since)
-        finder = next((worker for worker in workers if record.id in worker.recent), workers[0])
-        other = next((worker for worker in workers if worker is not finder), finder)
-        return await records.repeat_record(self.check, finder, other, best)
+        finders = [next((each for each in workers if best()[0].id in each.recent), workers[0]) for best in bests]
+        finders, others = records.assign(finders, workers)
+        return await records.repeat_records(self.check, finders, others, bests, is_alone=len(workers) == 1)
 
     def held_failures(self) -> int:
         return 0
