@@ -9,7 +9,6 @@ from evoring.proving.sim import simulate
 from tests.known_issues.verdict import demand_no_breach, known
 
 BREACHES = {
-    "repeats-of-each-objective": {"P5": "could finish from"},
     "order-that-never-lapses": {"departures": "peer [568] was not retired by an order"},
     "late-order": {"departures": "peer [678] was not retired by an order"},
     "missed-notice": {"departures": "of notice in a sound ring, and did not leave"},

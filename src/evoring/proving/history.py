@@ -235,6 +235,15 @@ class Repeated(Item, frozen=True):
     fitness: tuple[float | None, ...]
 
 
+class RecordRepeat(Item, frozen=True):
+    """A simulated worker has evaluated a record again, or the reference for one. A real one logs an `Evaluation`."""
+
+    begin: float
+    end: float
+    peer: int
+    work_s: float
+
+
 class Unspooled(Item, frozen=True):
     """A real worker ended after its function had logged this evaluation, and before it had written to its spool."""
 
@@ -397,7 +406,7 @@ class BareLoop(Item, frozen=True):
 
 AnyItem = (
     Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
-    | Child | Evaluation | Repeated | Unspooled
+    | Child | Evaluation | Repeated | RecordRepeat | Unspooled
     | Inherited | Call | Listing | Holdings | Unmatched | GivenUp | Outdone | Copies | Usage | WrongMachine
     | BareLoop | ClockOffset
 )  # fmt: skip

@@ -9,13 +9,11 @@ from evoring.peer.archive.repair import Repair
 from evoring.proving.drill.variant import Variant
 from evoring.proving.faults import Pause
 from evoring.proving.scenario import load
-from tests.peer.watched import without_repeats
 from tests.proving.check.fixtures.outage import FALCON, FAULTS, missed_targets, outcomes
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_small_falcon_meets_the_targets_for_faults(seed, monkeypatch):
-    without_repeats(monkeypatch)  # they would take points of so few cores
+def test_a_small_falcon_meets_the_targets_for_faults(seed):
     assert not missed_targets(seed)
 
 

@@ -11,7 +11,7 @@ import msgspec
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.work import kept_evaluations
-from evoring.proving.history import Child, Evaluation
+from evoring.proving.history import Child, Evaluation, RecordRepeat
 
 # Children are evaluated in the order of their claims, and a claim takes less than this. So a child was passed over,
 # and is not merely waiting, if its breeder has evaluated one that it bred this much later.
@@ -27,6 +27,12 @@ class Window(NamedTuple):
 
     def overlap_s(self, begin: float, end: float) -> float:
         return max(0.0, min(end, self.end) - max(begin, self.begin))
+
+    def work_s(self, work: Evaluation | RecordRepeat) -> float:
+        """The part of it that was done in here."""
+        if self.begin <= work.begin and work.end <= self.end:
+            return work.work_s
+        return work.work_s * self.overlap_s(work.begin, work.end) / (work.end - work.begin or inf)
 
 
 class Goodput(msgspec.Struct, frozen=True):
@@ -45,6 +51,7 @@ class Goodput(msgspec.Struct, frozen=True):
     children: int
     dropped: int
     forgone: int  # passed over because another peer was at work on it, which then crashed
+    records_share: float = 0.0  # the repeats of records, which are neither goodput nor needless
 
     @property
     def share_with_repeats(self) -> float:
@@ -65,14 +72,38 @@ def earliest_kept(facts: Facts) -> dict[str, Evaluation]:
     return first_kept
 
 
+@lru_cache(1)
+def repeats_of_records(facts: Facts) -> list[Evaluation | RecordRepeat]:
+    """Each repeat that a real peer has logged explains two later evaluations at most: the record and the reference.
+
+    The reference is the first that a real worker evaluates.
+    """
+    found: list[Evaluation | RecordRepeat] = [*facts.history.all(RecordRepeat)]
+    if found or not (made := facts.history.all(Evaluation)):
+        return found
+    reference, first_kept = min(made, key=attrgetter("begin")).id, earliest_kept(facts)
+    events = facts.events("record_repeated")
+    wanted, again = {reference, *(event.fields["id"] for event in events)}, defaultdict(list)
+    for each in (each for each in made if each.id in wanted and first_kept.get(each.id) is not each):
+        again[each.peer, each.id].append(each)
+    for event in events:
+        began = event.time - event.fields.get("seconds", 0.0) - facts.skew_s
+        for of_id in (again[event.peer, event.fields["id"]], again[event.peer, reference]):
+            if during := [at for at, each in enumerate(of_id) if began <= each.end <= event.time + facts.skew_s]:
+                found.append(of_id.pop(during[-1]))
+    return found
+
+
 def goodput(facts: Facts, window: Window) -> Goodput:
     first_kept = earliest_kept(facts)
     spent_s: dict[str, float] = defaultdict(float)
     counts: dict[str, int] = defaultdict(int)
     rejoin = facts.mark("mass_rejoin")
+    spent_s["records"] = sum(map(window.work_s, repeats_of_records(facts)))
+    of_records = set(map(id, repeats_of_records(facts)))
     for process, kept in facts.kept.items():
         for index, each in enumerate(process.evaluations):
-            if each.end <= window.begin or each.begin >= window.end:
+            if each.end <= window.begin or each.begin >= window.end or id(each) in of_records:
                 continue
             first = first_kept.get(each.id, each)
             repeat = first is not each and first.end <= each.end
@@ -85,10 +116,7 @@ def goodput(facts: Facts, window: Window) -> Goodput:
                 if repeat
                 else "kept"
             )
-            inside = window.begin <= each.begin and each.end <= window.end
-            spent_s[fate] += each.work_s * (
-                1 if inside else window.overlap_s(each.begin, each.end) / (each.end - each.begin)
-            )
+            spent_s[fate] += window.work_s(each)
             if each.end <= window.end:
                 counts[fate] += 1
                 counts["twice"] += repeat
@@ -113,6 +141,7 @@ def goodput(facts: Facts, window: Window) -> Goodput:
         children=len(children),
         dropped=dropped,
         forgone=forgone,
+        records_share=spent_s["records"] / available_s,
     )
 
 

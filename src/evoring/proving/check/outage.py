@@ -8,7 +8,7 @@ import msgspec
 from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.departures import by_standing_order
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
-from evoring.proving.check.goodput import Window, earliest_kept
+from evoring.proving.check.goodput import Window, earliest_kept, repeats_of_records
 from evoring.proving.check.machines import Process
 from evoring.proving.check.work import kept_evaluations
 from evoring.proving.history import COPIED_ID_BYTES, Copies, Listing, Notice
@@ -20,7 +20,10 @@ NOTICED_FALL = 0.01
 
 
 class Dip(msgspec.Struct, frozen=True):
-    """In the goodput of the peers that were up throughout, against their own in the 15 s before."""
+    """In the goodput of the peers that were up throughout, against their own in the 15 s before.
+
+    Records come by chance, so the time of their repeats is left out of each span.
+    """
 
     fall: float  # in the worst span
     lasted_s: float  # the spans in which it was over a point lower
@@ -112,5 +115,8 @@ def _dip(facts: Facts, time: float, until: float, window: Window) -> Dip | None:
             for span in (*spans[max(first, 0) : max(last + 1, 0)], *[before] * (first < 0)):
                 kept_s[span] += each.work_s * span.overlap_s(each.begin, each.end) / (each.end - each.begin)
     slots = sum(facts.setup.slots_of(process.peer) for process in others)
-    usual, *shares = (kept_s[span] / slots / (span.end - span.begin) for span in (before, *spans))
+    peers = {process.peer for process in others}
+    repeats = [each for each in repeats_of_records(facts) if each.peer in peers]
+    free_s = {span: slots * (span.end - span.begin) - sum(map(span.work_s, repeats)) for span in (before, *spans)}
+    usual, *shares = (kept_s[span] / (free_s[span] or inf) for span in (before, *spans))
     return Dip(max(0.0, usual - min(shares)), STEP_S * sum(usual - share > NOTICED_FALL for share in shares))

@@ -15,6 +15,7 @@ from evoring.proving.check.verdict import Report
 
 EVIDENCE_SHOWN = 3
 _STYLES = {"kept": "green", "breached": "bold red", "not exercised": "yellow", "met": "green", "missed": "red"}
+RECORDS_PERCENT, RECORDS_CORES = 0.3, 600  # the most for repeats of records, in a ring of at least that size
 _SENT_KB_S = {"kestrel": 80, "kestrel-aged": 160, "kestrel-fast": 500}
 _WASTE_POINTS = {(False, False): 0.6, (True, False): 1.8, (False, True): 0.3, (True, True): 1.0}  # by (fast, wide)
 
@@ -98,6 +99,7 @@ def _falcon_targets(measures: Measures) -> tuple[dict[str, float], dict[str, flo
         "Wave: leavers that did not hand over": 0,
         "Wave: the others' goodput falls": 3,
         "Counts in status, the oldest": 5,
+        **({"Repeats of records": RECORDS_PERCENT} if measures.peers * measures.evaluators >= RECORDS_CORES else {}),
         "Last done to finished everywhere": 10,
     }
     goodput = 98.5 if measures.scenario.startswith("falcon-fast") else 99
@@ -118,6 +120,8 @@ def _work(measures: Measures, family: str) -> Iterator[Row]:
         note = f"a bare loop on the same cores gave {measures.bare_share:.2%}"
         yield Row("Waste", _scaled(measures.waste, 100), "points", most, note=note)
     yield Row("Goodput if repeats counted", 100 * work.share_with_repeats, "%")
+    most_percent = RECORDS_PERCENT if measures.peers * measures.evaluators >= RECORDS_CORES else None
+    yield Row("Repeats of records", 100 * work.records_share, "%", most_percent)
     yield Row("Kept evaluations", work.kept_per_minute, "a minute", at_least=rate, note="downtime included")
     yield Row("Evaluated twice", 100 * work.twice_share, "%", 0.1, note=f"{work.twice:,} of {work.evaluations:,}")
     yield Row("  in the minute of the mass rejoin", _scaled(work.twice_share_in_mass_rejoin, 100), "%", 1)

@@ -48,7 +48,7 @@ from evoring.peer.orders import (
 )
 from evoring.peer.ports import Repeating, batch_s
 from evoring.peer.waiting import resolve
-from evoring.proving.history import Child, Evaluation, Item, Repeated
+from evoring.proving.history import Child, Evaluation, Item, RecordRepeat, Repeated
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.loop import Loop
 from evoring.results.reference import STRUCTURES
@@ -182,6 +182,7 @@ class Checked:
     installation: Installation
     settings: ProblemSettings
     log: FitnessLog = field(default_factory=FitnessLog)  # that the problem writes to
+    peer: int = -1
 
 
 class Evaluator:
@@ -206,7 +207,8 @@ class Evaluator:
         self.problem = _Installed(problem, self.installation)
         self.unlogged = _Installed(checked.unlogged, self.installation)
         self.tolerance, self.sign = checked.settings.tolerance, checked.settings.sign
-        self.settings = checked.settings
+        self.settings, self.peer = checked.settings, checked.peer
+        self.repeats_records = False  # just now
         self.has_passed = self.check.has_passed if self.check else asyncio.Event()
         if self.check:
             self.check.state.pass_on = lambda failure: self.emit([failure], at_once=True)
@@ -235,7 +237,11 @@ class Evaluator:
         workers = sorted(self._workers, key=lambda worker: worker.busy_since)
         finders = [next((each for each in workers if best()[0].id in each.recent), workers[0]) for best in bests]
         finders, others = records.assign(finders, workers)
-        return await records.repeat_records(self.check, finders, others, bests, is_alone=len(workers) == 1)
+        self.repeats_records = True
+        try:
+            return await records.repeat_records(self.check, finders, others, bests, is_alone=len(workers) == 1)
+        finally:
+            self.repeats_records = False
 
     def held_failures(self) -> int:
         return 0
@@ -478,6 +484,8 @@ class _Worker:
         if kills != self._kills:
             return
         ((claimed, *parents), scale, answer), self._running = self._repeats.popleft(), None
+        if self._pool.repeats_records:
+            self._pool.log.record(RecordRepeat(self._began, self._loop.clock.now, self._pool.peer, cost_s))
         problem, origin = self._pool.unlogged, claimed.open().origin or Origin(0, 0.0, "")
         try:
             structure, cached = claimed.open().structure, [*map(user_code.Parent, parents)]

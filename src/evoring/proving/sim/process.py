@@ -90,7 +90,7 @@ class Process:
             tested=self.medium.tested,
         )
         problem = stage.costed(place.id, self.pid, log := FitnessLog(self._record))
-        checked = Checked(check, stage.costed(place.id, self.pid), place.installation, scenario.problem, log)
+        checked = Checked(check, stage.costed(place.id, self.pid), place.installation, scenario.problem, log, place.id)
         width = scenario.machines.burnt, scenario.ring.widths[place.id]
         self._evaluator = Evaluator(problem, self.medium, self.loop, *width, checked)
         bundles = Bundles(stage, self.medium, place.health, self._socket)
