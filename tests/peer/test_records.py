@@ -1,5 +1,8 @@
 """A record is repeated before it is listed, is bred from at once, and is saved meanwhile."""
 
+import itertools
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -167,3 +170,12 @@ def test_a_very_slow_function_is_repeated_only_for_the_finish(ring, monkeypatch,
         assert all(each.fields["fitness"] >= 6 for each in repeated)
     else:
         assert max(each.time for each in contributed(run)) < last + 5 < repeated[-1].time
+
+
+@pytest.mark.parametrize("workers", range(1, 5))
+def test_no_worker_has_more_than_two_of_the_evaluations_that_repeat_several_records(workers):
+    for finders in itertools.chain(*(itertools.product(range(workers), repeat=count) for count in range(1, 6))):
+        reproducers, others = repeats.assign(finders, range(workers))
+        assert len(others) == min(workers, len(finders)) and set(reproducers) == set(finders[:workers])
+        assert max(Counter(reproducers + others).values()) <= 2
+        assert workers == 1 or others[0] != finders[0]

@@ -165,3 +165,24 @@ def test_a_segment_needs_repair_only_if_it_has_a_leader_or_an_acknowledged_entry
     story.event(7, order[1], "archived", id=key(3, segment=1), fitness=2.0, holders=order[1:4])
     story.event(60, order[3], "supplied", segment=2, holder=order[5], entries=1)
     assert story.measure(0, 100).recovery.copies_restored_s.worst == worst_s
+
+
+def test_the_repeat_of_a_record_explains_two_evaluations_and_no_others():
+    story = Story(2)
+    reference, record, other = (story.evaluate(time, 0) for time in (1, 2, 3))
+    for time, peer, id in ((4, 0, reference), (5, 0, record), (6, 0, record), (7, 0, other), (6, 1, record)):
+        story.evaluate(time, peer, id)
+    story.event(7, 0, "record_repeated", id=record, fitness=1.0, again=1.0, seconds=4.0)
+    story.evaluate(9, 0, reference)
+    work = story.measure(0, 10).goodput
+    assert (work.share, work.records_share, work.repeated_share) == pytest.approx((3 / 20, 2 / 20, 4 / 20))
+    assert work.twice == 4
+
+
+@pytest.mark.parametrize(("work_s", "outcome"), [(17, "met"), (19, "missed")])
+def test_repeats_of_records_may_take_little_of_600_cores(work_s, outcome):
+    story = Story(2, slots=300, scenario="kestrel")
+    story.work(0, 10, 0)
+    for _ in range(work_s):
+        story.add(h.RecordRepeat(1, 2, 0, 1.0))
+    assert [row.outcome for row in rows(story.measure(0, 10)) if row.name == "Repeats of records"] == [outcome]
