@@ -181,7 +181,7 @@ def test_the_repeat_of_a_record_explains_two_evaluations_and_no_others():
 
 @pytest.mark.parametrize(("work_s", "outcome"), [(17, "met"), (19, "missed")])
 def test_repeats_of_records_may_take_little_of_600_cores(work_s, outcome):
-    story = Story(2, slots=300, scenario="kestrel")
+    story = Story(2, slots=300, name="kestrel")
     story.work(0, 10, 0)
     for _ in range(work_s):
         story.add(h.RecordRepeat(1, 2, 0, 1.0))
