@@ -46,11 +46,37 @@ Slower functions fit more rounds into one evaluation, and were not measured. Nor
 - **Islands fell 17 s behind on a narrow link,** against 12.5 s at most in eight seeds without repeats. I blamed the weights of the saved parents, and leaving those out changed nothing, so they are copied again. Leaders' weights shared the link with a late first copy, which the delay had made likelier. They now yield to it, and six of those seeds give 8.5 to 12.5 s.
 - **After a restart every peer repeated its own record,** since the hub gave up at once on a repeat whose duration was unknown. The reference's time now stands in.
 - **A finish killed a repeat in the user's code,** and `status` took a slow repeat for a stall. Both now count it as work.
-- **Open: a finish on slow disks can take one more sync.** With syncs of 3 s and records until the stop, four seeds took 26.2 to 31.7 s, against 27.0 to 28.9 without repeats. Two were over P5's 30 s. The peers were done as early, so it is a later step; which one is not traced.
-  `test_slow_finish.py` therefore runs without repeats, and the same scenario with them is [a known issue](../tests/known_issues/test_slow_ending.py).
-- **Open: with several objectives, a peer's repeats follow one another.** It first walked down its whole front by the first objective (random seed 914000061), and now takes one repeat for each objective. That is still too slow for P5 in `repeats-of-each-objective.toml` (seed 914000079). They should run side by side.
+- **A finish on slow disks took up to 32.4 s,** with syncs of 3 s and records until the stop, against P5's 30 s. Repeats were not the cause: they ended within 0.3 s of the stop. The finish had 1 s to spare, and two needless rounds of syncs, which a trace showed.
+  See [the finish](#the-finish-on-slow-disks).
+- **With several objectives, a peer's repeats followed one another.** It first walked down its whole front by the first objective (random seed 914000061), and then took one repeat for each objective in turn (914000079, 461 s from the stop to the finish where 391 are allowed).
+  They now run side by side, up to one for each worker, and each finder reproduces the reference once. That scenario takes 340 s. The hub hears the highest score in each objective.
+- **Open: a narrow peer with several objectives.** With two workers for each objective, such a repeat takes one evaluation's time. With fewer it can take two, and a stop may meet one repeat under way and another due.
+  A lone peer with three objectives breached P5 in 6 of 6 seeds with one worker, 2 of 6 with two, 2 of 12 with three, and 0 of 6 with eight. No order of the work helps one worker, which has up to four evaluations to make after its job. Other peers could take some, but a lone peer has none.
 - **Random scenarios:** of 249 from seed 913000000 with `--peers 1-12`, and 93 from 914000000 with `--peers 1-6`, five failed. Two are those above, and two were the checker's, about late records. In 913000205 a peer keeps 23 unnamed bundles, which is not traced.
-- **The small falcon's goodput** fell by up to 6.4 points in its worst 5 s, since the measure counts repeats as lost time. That test runs without them.
+- **The small falcon's goodput** fell by up to 6.4 points in its worst 5 s, since the measure counted repeats as lost time. They now have a row of their own, "Repeats of records", with a target of 0.3% from 600 cores on.
+  They are no goodput, and are not "evaluated twice". Only the dip after a fault leaves their time out, before and after alike. A simulated worker logs each. In a drill, a logged repeat explains at most one later evaluation of its record and one of the reference, at that peer and during it.
+
+## The finish on slow disks
+
+From the stop to the finish in `test_slow_finish.py`, in seconds:
+
+| Seed | 0 | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| Without repeats | 28.6 | 28.5 | 28.9 | 27.0 | 26.6 | 28.2 |
+| With them | 31.7 | 28.1 | 26.2 | 31.3 | 25.7 | 32.4 |
+| A longer timeout for promotions, which was not kept | 31.7 | 31.5 | 28.0 | 33.2 | 25.7 | 32.4 |
+| The promoter tells its index once the pins are synced, and not after the holders have synced that they are enough | 28.6 | 24.4 | 26.2 | 31.3 | 23.8 | 26.5 |
+| That, and the finish's promise goes with the last done reports, not a round later | 28.6 | 24.4 | 22.0 | 25.2 | 21.2 | 26.5 |
+
+Twelve more seeds took 18.7 to 27.5 s. The early promise was not measured alone. Both apply only on slow disks. The pins are the acknowledgement (P1), so the index claims nothing early.
+
+## No cheaper rule for small machines
+
+On 1 × 8 with `--climb`, rounds 1.6 s apart cost the same 14.5% as 0.8 s, since a repeat itself takes two evaluations' time. At 2.4 s they cost 9.4%, and lists stayed exact.
+But there all evaluations end in step. Otherwise a record found just after a round would pass 4 s later, which is 1.6 s after it is due, and lists would not be exact. It also shows each new best later, so it was not kept.
+Leaving out the reference would halve the cost, and miss the wrong machine that repeats exist to find.
+
+One core pays most. At 0.2 s an evaluation, with every result a record, a peer that was cut off made 12 new evaluations in 5 s, of a possible 25.
 
 ## Slow functions
 

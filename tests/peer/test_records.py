@@ -15,6 +15,7 @@ from evoring.proving.history import Call, Evaluation, Launch
 from evoring.proving.scenario import Load
 from evoring.proving.workload import Shape
 from tests.peer.fixtures.evaluator_check import Inherits, contributed, evaluations, ring  # noqa: F401
+from tests.peer.fixtures.several_records import stopped_during_a_repeat
 from tests.peer.watched import calm, events, evolving, watch
 
 # ruff: noqa: F811
@@ -179,3 +180,10 @@ def test_no_worker_has_more_than_two_of_the_evaluations_that_repeat_several_reco
         assert len(others) == min(workers, len(finders)) and set(reproducers) == set(finders[:workers])
         assert max(Counter(reproducers + others).values()) <= 2
         assert workers == 1 or others[0] != finders[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_records_of_three_objectives_are_repeated_side_by_side(seed):
+    run = stopped_during_a_repeat(6, seed)
+    assert run.passed, run.failure
+    assert max(Counter(round(event.time) for event in events(run, "record_repeated")).values()) > 1
