@@ -488,7 +488,7 @@ These changed because [every record is repeated](repeated-records.md), and margi
 | `test_load_keeps_a_record_...`, `test_a_backup_has_the_outcomes_that_are_only_in_the_spool`, `test_ctrl_c_saves_the_results_that_are_being_repeated`, the script without a main guard | An unrepeated record is kept apart from the checked ones. The last no longer logs checks as calls |
 | `test_it_lacks_one_whose_peer_is_no_member_any_more` | Deleted: such a record is saved state now, which heirs adopt |
 | Those that call `without_repeats`, and the test of a result's true age | They make up scores, count calls, or look at one moment. Their demands are the same |
-| `test_slow_finish.py`; the small falcon's targets | **Weaker:** they run without repeats. The first fails with them, which is a known issue; the second counts them as lost goodput |
+| `test_slow_finish.py`; the small falcon's targets | **Weaker:** they ran without repeats, until they were [restored](#those-two-lists-read-again) |
 | `test_ids_that_are_archived_or_submitted_stay_...` | It holds the ring again if a hold has caught a record before its repeat |
 | `test_what_neither_can_run_is_refused` | The message has other words |
 
@@ -506,6 +506,28 @@ These changed because [every record is repeated](repeated-records.md), and margi
 | `test_the_first_results_are_all_archived_over_links_of_ten_megabits` | The half second also counts from the last repeat of a record | A repeat is an evaluation for which the finish must wait, and one seed now ends with one |
 | `test_measuring_takes_little_of_a_link_that_stays_too_slow` | It held the padding of the whole run, of over 100 s, against 15% of one minute. Now that minute and the whole run each have 15% of their own time | **It allows more bytes in all.** The ring's own leaders reach the link's limit after that minute. Just before this change it sent 1.35 MB against a limit of 1.125, and with it 1.46 |
 | `blackbox/stall.c` | It also stalls `syncfs` | Or shared syncs would get past a stalled disk |
+
+## Those two lists, read again
+
+A second model, which wrote none of it, ran the tests without their changes. [The finish was mended](repeated-records.md#the-finish-on-slow-disks). Rows that are not named here were read, and not run again.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `test_slow_finish.py` | Weaker: it hid a regression | Restored, with six seeds for three |
+| The small falcon's targets | Weaker | Restored. The measure of a dip leaves out the time of records' repeats, which has a target of its own |
+| `..._remembers_what_it_has_evaluated_...` | Needlessly without repeats | With them. It counts in the fitness log, with the same limits |
+| `..._outlasts_a_spell_...` | Likewise | With them. The 300 failures include those of repeats |
+| `..._no_copy_yet_is_back_with_its_file` | Likewise: a repeat rightly refuted its made-up score | With them. The problem gives that score |
+| `..._cut_off_goes_on_whatever_its_backlog` | It hid that repeats take half of that core | With them. Its 20 evaluations include those of repeats, so fewer new ones are demanded |
+| `test_slow_submits.py` | As strict, but it hid that a submit waits behind a repeat: 115 s against 62 | A second case has repeats, and allows their two evaluations |
+| `test_what_a_leaver_has_evaluated_...` | As strict. It looks at a flag for unsaved ids at one moment, and the run's end moves | Still without repeats |
+| `..._cover_the_space_wait_for_a_result` | As strict about resting. With repeats a peer that has no result waits 12 s for one, not 4 | Still without repeats |
+| `..._repaired_and_recovered_over_a_slow_link` | As strict without repeats. **With them the wiped peer takes 61 s to recover,** and the test's last look comes after 58 s. Why is not traced | Still without repeats |
+| `test_many_slow_syncs.py` | As strict: the disk was idle when it slowed, as it is again. At the old times, repeats leave copies in flight, and nothing is repaired within 30 s | The case of 1,000 has its old times again, without repeats. That of 4,000 has repeats |
+| `test_measuring_takes_little_...` | Weaker: it allowed 1.97 MB for 1.125. The old one was wrong too, since it held the padding of three links against one | The old limit holds for each link over the whole run, and for all three in that minute |
+| `..._over_links_of_ten_megabits` | As strict: P5 counts from the last evaluation, and a repeat is one | Unchanged |
+| `test_the_removal_waits_neither_...` | As strict for a hand-over of 10 s. A quicker one is not tested | Unchanged |
+| The outside check's `finders-of-records-die` | It needs an excuse: without one, 26 lists after a restart had no exact rank, as P8 allows for a late record. But the fault also switched off every other check of a calm ring | The fault excuses only that demand, and for 5 s after the record is shown. A real run passes, with 777 demands of P8 for 724 |
 
 ## The two bounded excuses, read again
 
