@@ -75,7 +75,9 @@ class Plan:
         reference, secret = reference_of(landscape, problem, BUILT_IN_HASH), self._derive("secret")
         reference = with_baseline(reference, landscape, problem)
         if self.scenario.real_problem:
-            options = {"log": ".", "problem": msgspec.json.decode(msgspec.json.encode(search.problem))}
+            fields = msgspec.json.decode(msgspec.json.encode(search.problem))
+            settings = {name: value for name, value in fields.items() if value is not None}  # which TOML lacks
+            options = {"log": ".", "problem": settings}
             problem, reference = replace(problem, factory=observed.FACTORY, options=options), Reference()
         return replace(
             create_run(replace(search, problem=problem), self.scenario.ring.named or None, {}),
