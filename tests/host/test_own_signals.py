@@ -1,6 +1,7 @@
 """An evaluation may end its helpers by signalling its own group. No notice follows that."""
 
 import contextlib
+import time
 
 from evoring.evaluate.trial import NOTICE_S
 from evoring.evaluate.workers.child import WorkerProcess
@@ -30,9 +31,11 @@ async def test_it_does_not_time_out_and_waits_for_a_notice_only_once(tmp_path):
     settings = ProblemSettings(factory="tidy:Tidy", directory=str(tmp_path), timeout_s=NOTICE_S - 0.5)
     process = WorkerProcess(settings, {})
     with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), tmp_path / "spool")) as pool:
-        outputs = []
+        seconds = []
         for number in range(4):
+            began = time.monotonic()
             pool.submit([job(number + 1)])
-            outputs += await collect(pool, 1)
-            assert isinstance(outputs[-1], Evaluated), outputs[-1]
-    assert min(each.seconds[0] for each in outputs[1:]) < outputs[0].seconds[0] / 2
+            (output,) = await collect(pool, 1)
+            seconds.append(time.monotonic() - began)
+            assert isinstance(output, Evaluated), output
+    assert seconds[0] >= NOTICE_S and min(seconds[1:]) < NOTICE_S / 2

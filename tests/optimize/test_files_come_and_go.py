@@ -73,6 +73,8 @@ def test_a_comment_in_a_module_that_it_imports_is_no_change(monkeypatch, tmp_pat
     def use():
         return __import__("late").GAIN
 
+    for name in [each for each in sys.modules if each.startswith("tests.") and not each.startswith("tests.optimize")]:
+        monkeypatch.delitem(sys.modules, name)  # or `check=True` could name `tests.proving.check`, if that is collected
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setattr(sys, "dont_write_bytecode", True)
     commands = {
