@@ -159,22 +159,20 @@ def test_a_function_that_cannot_be_shipped_is_refused_with_the_cause(tmp_path, h
 
 def test_scores_that_joiners_gave_without_a_setting_of_the_program_are_not_returned(tmp_path):
     """The setting matters only on a machine that has joined, as if only for the structures that it happened to get."""
-    term = '-99 * (sys.getrecursionlimit() < 5000 and helper.os.environ.get("WHO") == "another" and abs(p["x"]) < 8.9)'
+    term = '-99 * (sys.getrecursionlimit() < 5000 and helper.os.environ.get("WHO") == "another")'
+    term += ' * ("EVORING_CHECK" not in helper.os.environ)'  # or the draws of the baseline would hold that machine
     with ExitStack() as held:
         launchers, port = held.enter_context(closing(Launchers(tmp_path))), reserve("127.0.0.1", 0, held)
-        opened = {
-            "evaluations": 10**6,
-            "target_fitness": -50,
-            "points": [{"x": 8.95}],  # the baseline's structure
-            "listen": f"127.0.0.1:{port}",
-            "invitation": "invitation",
-        }
+        opened = {"evaluations": 10**6, "listen": f"127.0.0.1:{port}", "invitation": "invitation"}
         program = command(tmp_path, "sys.setrecursionlimit(5000)", term, noisy=True, **opened)
         caller = held.enter_context(subprocess.Popen(**program, stderr=subprocess.PIPE))
         held.callback(caller.kill)
         until((tmp_path / "project/invitation").exists, "the invitation")
         with patch.dict(os.environ, WHO="another"):
-            launchers("join", shutil.copy(tmp_path / "project/invitation", tmp_path), *HERE, dir=tmp_path / "far")
+            invitation = shutil.copy(tmp_path / "project/invitation", tmp_path)
+            joiner = launchers("join", invitation, *HERE, dir=tmp_path / "far")
+        until(lambda: joiner.ask("m0", Client.best).fitness <= -50, "a wrong score to lead")
+        until(lambda: joiner.ask("m0", Client.stop) is None, "the stop")
         said = caller.communicate(timeout=PATIENCE_S)[1]
     assert "have scored otherwise than the calling program" in said.splitlines()[-1]
 
