@@ -556,3 +556,12 @@ A model that had made none of these changes read them.
 | The fork of cut flights | Sound as a test of the condition. It shows only that named splits are obeyed |
 | The tests of lost entries | As strict. `test_so_is_one_that_is_no_leader` no longer runs beside promotions, which the test before it does |
 | [Exact lists beside a disk without inodes](known-faults.md) | Sound: P8 is about kept results, and the manual of 0.5.0 said that an evaluation which the disk fails is made again. The old exception could be read as waiting 2 minutes for any refused write, which the new one does not promise |
+
+## Tests of real processes that several changes met at once
+
+| Test | Change | Why |
+|---|---|---|
+| `host/test_own_signals.py` | Times each job from outside, and also demands that the first waits for the whole notice | A result's `seconds` no longer includes a wait after the function has returned |
+| `optimize/test_listen.py`, on a setting | Stops the run once a score is beyond the former target. The joiner scores alike in draws, in place of at a first point. It demands the same refusal | Only a measured winner meets a noisy target, and the caller's peer measured the true score. The baseline was also not of that point in two of four runs, so the joiner was held |
+| `optimize/test_files_come_and_go.py`, on a comment | Hides the other folders' test modules | Its function imports by name and says `check=True`, which could name `tests.proving.check`. From there the fingerprint reached every collected test, with a syntax tree of the whole source, and values that it cannot compare |
+| `known_issues/test_near_misses.py`, on eight results | Takes seeds 32 to 95 | The first 24 all pass now, but 4 of the first 64 do not, so the issue stays open |
