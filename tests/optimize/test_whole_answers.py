@@ -89,7 +89,8 @@ def test_a_noisy_winner_that_was_not_the_luckiest_has_its_weights():
     def loss(n):
         return Result((n if "EVORING_TRIALS" in os.environ else -n) + random.random() / 9, weights=b"model %d" % n)
 
-    found = search(loss, Int(0, 3), evaluations=200, noisy=True, reevaluations=40, points=[0])
+    in_order = {"evaluations": 4, "points": range(4), "workers": 1}  # so the baseline is of 0, which scores alike
+    found = search(loss, Int(0, 3), noisy=True, reevaluations=40, **in_order)
     assert (found.top[0].structure, found.best.structure) == (0, 3)
     assert found.best.weights == evoring.load(found.dir).best.weights == b"model 3"
 
