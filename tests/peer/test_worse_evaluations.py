@@ -13,7 +13,10 @@ from tests.peer.watched import calm, evolving
 )
 def test_the_holder_of_a_worse_evaluation_does_not_count_for_the_better_one(outdo):
     async def script(stage, machines):
-        await asyncio.sleep(5)
+        await asyncio.sleep(4)
+        links = [each.writer.link for each in evolving(machines).values()]
+        while {link.sends_in_time(100_000) for link in links} != {True}:  # or a holder refuses any pin
+            await asyncio.sleep(1)
         node = evolving(machines)[0]
         label = node.archive.ranking[-1]
         asked = [node.writer.raise_retention([each], [1, 2], Retention.PINNED) for each in (outdo(label), label)]

@@ -61,12 +61,14 @@ RACING_READS = {
     "clients": Load(per_second=30, best=1, get=0, top=0, submit=0, zipf=10),
 }
 # The best rises on a bare majority. One of that majority is then wiped, and comes back among those who missed it.
+# Those stand still meanwhile, or a record of their own might hide the fall.
 WIPED_VOTER = {
     "duration_s": 30.0,
     "ring": RingSettings(peers=5),
     "clients": Load(per_second=10, best=0.7, get=0, top=0, submit=0.3, zipf=0),
     "faults": (
         Partition(at_s=0, for_s=15, victims=(3, 4)),
+        Pause(at_s=0, for_s=15, victims=(3, 4)),
         Kill(at_s=15, for_s=1, victims=(2,), disk="empty"),
         Partition(at_s=15, victims=(0, 1)),
     ),
