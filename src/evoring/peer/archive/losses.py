@@ -30,7 +30,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Span, Version
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.rpc.calls import Message
+from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.scatter_gather import Query, ScatterGather
 from evoring.peer.waiting import now
 
@@ -75,6 +75,10 @@ class AskKnown(Query[Known], frozen=True):
         return Known(editions, fresh, {peer for answer in answers for peer in answer.current})
 
 
+class Published(Request[None], frozen=True):
+    keys: Scores
+
+
 class LossCounter:
     def __init__(
         self,
@@ -104,6 +108,7 @@ class LossCounter:
         ctx.rpc.serve(AskReadable, self._on_ask_readable)
         ctx.rpc.serve(AskKnown, self._on_ask_known)
         scatter.subscribe(Verdict, lambda verdict, _: catalogue.accept(verdict))
+        scatter.subscribe(Published, lambda published, _: catalogue.add(published.keys))
 
     def doubts_own_segment(self) -> bool:
         """Whether the entries that it lacks are others than those that are known to be lost.
@@ -188,14 +193,20 @@ class LossCounter:
         for edition, peer in known.answer.editions.items():
             if edition != self._catalogue.edition and not await self._catalogue.pull(peer):
                 raise Unsure(CHANGED)
-        self._catalogue.add(known.answer.fresh)
-        self._catalogue.add({key_of(label.id): label.score for label in self._polls.missing if label.is_archived})
+        self._publish(known.answer.fresh)
+        self._publish({key_of(label.id): label.score for label in self._polls.missing if label.is_archived})
         unheld, silent = await self._unheld(self._acknowledged_in(config.spans), config)
         if present & (silent | known.silent) or config is not self._ctx.config:
             raise Unsure(CHANGED)
         uncounted = self._unwitnessed(known.answer.current, config) - present
         uncounted |= await self._uncatalogued(config.everyone - present, config)
         return views.Lost(len(leaders), min(leaders, default=None), len(unheld), list(uncounted))
+
+    def _publish(self, keys: Scores) -> None:
+        """No census would, and the run may finish before the others have reconciled."""
+        if news := {key: score for key, score in keys.items() if not self._catalogue.published.covers(key, score)}:
+            self._catalogue.add(news)
+            self._scatter.broadcast(Published(news))
 
     async def _uncatalogued(self, absent: PeerSet, config: Config) -> PeerSet:
         """Members that have not run since an upgrade from before the catalogue, if they alone held some segment."""
