@@ -117,7 +117,7 @@ class Outbox:
                 self.note_dropped(rank, waited_s)
             return
         if not is_withheld:
-            self._post(record, False, False, waited_s)
+            self.post(record, waited_s=waited_s, is_direct=True)
         if record.id not in self._own_ids and rank[0] > self._floor:
             self._own_ids.add(record.id)
             heapq.heappush(own, rank)
@@ -155,13 +155,12 @@ class Outbox:
         sign = self._ctx.sign
         return [(record.fitness * sign + 0.0, record.id) for record in records]
 
-    def post(self, record: Record, submitted: bool = False, late: bool = False, waited_s: float = 0.0) -> None:
-        if waited_s:
-            self.delayed_since = min(self.delayed_since, now() - waited_s)
-        self._post(record, submitted, late, waited_s)
-
-    def _post(self, record: Record, submitted: bool, late: bool, waited_s: float) -> None:
+    def post(
+        self, record: Record, submitted: bool = False, late: bool = False, waited_s: float = 0, is_direct: bool = False
+    ) -> None:
         """A result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
+        if waited_s and not is_direct:
+            self.delayed_since = min(self.delayed_since, now() - waited_s)
         if record.violation:
             assert not submitted
             return
