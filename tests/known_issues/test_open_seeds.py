@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate
@@ -18,4 +19,7 @@ BREACHES = {
 @known("each is traced as far as that page says")
 @pytest.mark.parametrize("name", BREACHES)
 def test_an_open_scenario_keeps_every_promise(name):
-    demand_no_breach(simulate(load(str(Path(__file__).with_name(f"{name}.toml")))), **BREACHES[name])
+    """Any change to a peer shifts the timing, so the bug must be gone on the next seeds too."""
+    scenario = load(str(Path(__file__).with_name(f"{name}.toml")))
+    for seed in range(scenario.seed, scenario.seed + 4):
+        demand_no_breach(simulate(replace(scenario, seed=seed)), **BREACHES[name])

@@ -51,8 +51,9 @@ def test_large_weights_are_repaired_and_recovered_over_a_slow_link(monkeypatch):
     delay_large_messages(monkeypatch, lambda _, size: size / 250_000 * is_slow[0])  # 9.6 s for one candidate
     monkeypatch.setattr("evoring.peer.search.breeder.AHEAD_JOBS", 7)  # each peer begins with eight cheap founders
     faults = (Kill(at_s=5, for_s=1, victims=(1,), disk="empty"),)
-    islands, shape = IslandSettings(count=1, population=2), Shape(cost_s=20, weights_bytes=2_400_000)
+    # No child is ready before the count, or repair would rightly take the better ones before the founders.
+    islands, shape = IslandSettings(count=1, population=2), Shape(cost_s=70, weights_bytes=2_400_000)
     scenario = calm(4, islands, ArchiveSettings(size=100), workload=shape, duration_s=65, faults=faults)
     run = watch(scenario, look, must_pass=False)
     assert events(run, "restart", 1)[-1].fields["outcome"] == "recovered"
-    assert len(held["before"] & held["after"]) >= 8
+    assert len(held["before"] & held["after"]) >= 11
