@@ -565,3 +565,13 @@ A model that had made none of these changes read them.
 | `optimize/test_listen.py`, on a setting | Stops the run once a score is beyond the former target. The joiner scores alike in draws, in place of at a first point. It demands the same refusal | Only a measured winner meets a noisy target, and the caller's peer measured the true score. The baseline was also not of that point in two of four runs, so the joiner was held |
 | `optimize/test_files_come_and_go.py`, on a comment | Hides the other folders' test modules | Its function imports by name and says `check=True`, which could name `tests.proving.check`. From there the fingerprint reached every collected test, with a syntax tree of the whole source, and values that it cannot compare |
 | `known_issues/test_near_misses.py`, on eight results | Takes seeds 32 to 95 | The first 24 all pass now, but 4 of the first 64 do not, so the issue stays open |
+
+## Set-ups that no longer reached their trigger
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_worse_evaluations.py` | It waits until the links are measured | A holder now refuses its first pin until then, so both requests were refused. The assertion is the same, and fails if no label outdoes another |
+| `test_a_copy_on_a_peer_that_has_died_since_...` | The other peers' disks are full, so one live copy is left in place of two | [Two copies are now enough](leaving-with-two-copies.md). It is still one short, and fails if the dead peer's confirmation counts |
+| The planted bug `voting_before_catching_up` | The two peers that are cut off are also paused | They had found a record of their own, which hid the fall of the best. The bug is now caught on 5 of 5 seeds |
+| `test_large_weights_are_repaired_and_recovered_over_a_slow_link` | Evaluations take 70 s, not 20, and 11 founders are demanded, not 8 | It counted only founders, but repair takes the best first, and better children left it 7. Repair is no slower: four other seeds give 9, 11, 9 and 11, and 9, 11, 9 and 10 on 0.5.0. Without children its own seed gives 13 |
+| The known issue `late-order` | The bad network lasts until 0.2 s before the zone dies, with a second of jitter | It had begun to pass with 0.6 s to spare, though nothing was fixed. It now fails on the three seeds tried. Each open scenario must now pass on four seeds to count as fixed |

@@ -598,6 +598,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
 - [Too few ranks stayed exact after weights that counted as lost were back](returned-weights-leave-fewer-exact-ranks.md)
 - [A large loss was counted a few segments at a time](large-loss-is-counted-in-steps.md)
+- [A recovery kept the keys that it learnt of to itself](recovery-keeps-keys-to-itself.md)
 - [The first elites of a run waited for a floor](first-elites-wait-for-a-floor.md)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
