@@ -91,6 +91,13 @@ Founders still have only their hashes.
 A stopped folder or a backup may have a record that had no repeat. A fork or a restore scores it again. `export` lists it, warns, and calls no rank exact.
 `load` showed it as `best`, with a warning; it is now in `unchecked`. If there is no other result, `load` raises. A peer that is told to exit waits up to 1 s for a quick repeat.
 
+## A fluke that got round its repeat
+
+A check of clients' records found a false best of 7.0007 for a true 2.0007, although the fluke had failed its repeat. While it waited, it was also its lineage's best on two peers that had adopted it.
+A peer that wanted its copy of the best fetched that id from one of them, and kept what it got. From there it spread, and a submit of the structure archived it. A failed repeat also emptied the lineage's place, so `lineages` lost the true best.
+
+A record now becomes its lineage's best only when it is released. Two other doors are shut with that one: the copy of the best takes nothing above the register's score, and a submit reuses no member of an island that is above it, since pooling shares records at once.
+
 ## What a repeat does not show
 
 - A wrong score below the best. The next reference finds its machine.

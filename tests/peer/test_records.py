@@ -187,3 +187,29 @@ def test_the_records_of_three_objectives_are_repeated_side_by_side(seed):
     run = stopped_during_a_repeat(6, seed)
     assert run.passed, run.failure
     assert max(Counter(round(event.time) for event in events(run, "record_repeated")).values()) > 1
+
+
+def test_a_fluke_that_waits_is_given_to_nobody_and_displaces_no_lineages_best(ring):
+    flukes, offered, bests = [], [], {}
+
+    def error(peer, time, fitness):
+        if flukes or time < 20 or peer != 1:
+            return 0
+        flukes.append(fitness)
+        return 5
+
+    def look(stage, machines):
+        for id, node in evolving(machines).items():
+            offered.extend(each.fitness for each in node.state.islands.bests.values())
+            bests.setdefault(id, []).append(
+                max((each.fitness for each in node.state.islands.bests.values()), default=0)
+            )
+            for each in node.outbox.doubted():
+                for other in evolving(machines).values():  # as a pooled result reaches other islands
+                    other.state.islands.add_migrant(each)
+                    offered.extend(kept.fitness for kept in other.earlier._in_the_state(each.id))
+
+    run, stopped = ring(error, peers=3, cost_s=2, duration_s=40, look=look)
+    assert not stopped and any(each.fields["fitness"] > 5 for each in events(run, "record_repeated"))
+    assert 0 < max(offered) < 1
+    assert all(each == sorted(each) for each in bests.values())

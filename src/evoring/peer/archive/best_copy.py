@@ -37,6 +37,8 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, archiv
                     best.id, list(dict.fromkeys(ctx.members.others(1) + ctx.members.others(1, usual)))
                 )
                 fetched = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
+                if fetched.fitness * ctx.sign > register.run_state.best_rank[0]:
+                    continue  # another result of that structure, which may have had no repeat
                 async with at_hand(ctx, fetched, Priority.BEST):
                     if not (kept and kept.bundle):  # which must stay for as long as the disk names it
                         kept = lookup.best_record = fetched

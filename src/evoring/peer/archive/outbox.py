@@ -237,6 +237,12 @@ class Outbox:
     def expect(self, record: Record, waited_s: float) -> None:
         self.expected[record.id] = self.rank(record), self.expected.get(record.id, (None, now() - waited_s))[1]
 
+    def withholds(self, id: bytes) -> bool:
+        return id in self.unrepeated and not self.unrepeated[id].is_listed
+
+    def is_above_the_best(self, record: Record) -> bool:
+        return not record.violation and self.rank(record)[0] > self._register.run_state.best_rank[0]
+
     def doubted(self) -> list[Record]:
         """The records that wait for a repeat, and are leaders if they pass."""
         return [each.record for each in self.unrepeated.values() if not each.is_listed]

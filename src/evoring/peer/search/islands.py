@@ -18,7 +18,7 @@ import bisect
 import heapq
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from random import Random
 
 from msgspec.structs import replace
@@ -67,6 +67,7 @@ class Islands:
     def __init__(self, settings: IslandSettings, sign: float, rng: Random) -> None:
         self.count = self.population = 0
         self.bests: dict[str, Record] = {}  # of this peer's own results, for its leading lineages
+        self.awaits_a_repeat: Callable[[bytes], bool] = lambda id: False  # `records` then notes it once it has passed
         self.success_share: float | None = None  # of recent children: those that beat their better parent
         self.every_result_counts = False  # for the next child, as `bulletin.py` judges
         self._sign = sign
@@ -325,7 +326,7 @@ class Islands:
     def note_best(self, record: Record, lineage: str | None = None) -> None:
         """The best of a lineage was made on some peer. So all peers together have those of the leading lineages."""
         score, scores = record.fitness * self._sign, self._best_scores
-        if score <= self._least_best or merit_of(record, self._sign) != score:
+        if score <= self._least_best or merit_of(record, self._sign) != score or self.awaits_a_repeat(record.id):
             return
         if score > scores.get(lineage := record.lineage if lineage is None else lineage, -math.inf):
             self.bests[lineage], scores[lineage] = record, score

@@ -198,8 +198,10 @@ class Records:
                     del self._waiting[id]
             elif _covers(bar, scores := self._scores(each.record)):
                 outbox.post(self._waiting.pop(id).record, waited_s=max(0.0, now() - each.due))
+                self._state.islands.note_best(each.record)
             elif scores[0] < least and id not in self._awaited:
                 outbox.note_dropped(outbox.rank(self._waiting.pop(id).record), now() - each.due)
+                self._state.islands.note_best(each.record)
         self._tell_the_listeners()
         if len(self._waiting) < count:
             self._on_progress()
@@ -255,6 +257,7 @@ class Records:
             self._passed = _highest(self._passed, self._scores(found))
         if is_there and not waiting.is_listed:
             self._outbox.post(found, waited_s=max(0.0, now() - waiting.due))
+            islands.note_best(found)
 
     async def _on_ask(self, ask: AskToRepeat, sender: int) -> Turn:
         self._note_passed(ask.passed)

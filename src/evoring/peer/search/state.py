@@ -53,7 +53,7 @@ class State:
         self.submitted: set[int] = set()  # the jobs of clients that are under way
         self.finished: deque[tuple[int, bytes]] = deque(maxlen=MOST_FINISHED)  # the session's count, and packed ids
         self.tried = IdSet()  # not saved; it spares the owners of popular structures
-        self.outbox = outbox
+        self.outbox, self.islands.awaits_a_repeat = outbox, outbox.withholds
         self.to_retry = Retries()
         self.is_restored = False
         self.imports: dict[str, tuple[int, bytes]] = {}
