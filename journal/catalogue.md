@@ -29,6 +29,7 @@ Two things came up while building it.
 
 A loss shows only if some survivor knows that the entry existed. Take two runs that differ in one submit, and stop every peer that has heard of it. The survivors are in the same state in both runs, so they give the same count, and one is wrong.
 More witnesses only move that line, unless an acknowledgement waits for every peer. At the acknowledgement the holders know, and two witnesses are told. After the next census all live peers know, and 2 s later their disks do.
+A partition can delay that census. In the known issue `news-behind-a-cut`, entries are acknowledged 0.5 s after a census, and the ring is cut in half 1.3 s later. The next census comes 6.2 s after the last, and reaches one half only. Then 28 of 31 disks are wiped, and two entries that the checker expects in the count are unknown to the other three. No fix was tried.
 
 The witnesses were [random at first](bugs/recover-misses-an-entry-whose-witnesses-went-too.md). They now follow from the config, so `recover` can see that a segment has lost them all, and says so.
 

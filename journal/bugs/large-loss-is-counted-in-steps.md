@@ -8,6 +8,6 @@
 
 **Fix.** Once some entry is known to be lost, any doubt has the segments of all live owners checked. The count then stays within one of the truth from 2 s after `recover`.
 
-**Test.** `late-recount` in `tests/peer/test_mended_seeds.py`.
+**Tests.** `tests/peer/test_recounts.py`. The scenario is `late-recount` in `tests/peer/test_mended_seeds.py`.
 
 **Cost.** In a ring that has lost entries, such a poll is larger, up to its old limit of 65,536 entries. An entry that an island still has is counted as lost for one round, as before.
