@@ -64,6 +64,8 @@ class Costed(Problem, Protocol):
 class WorkersFiles(Protocol):
     def written(self, record: Record) -> Record: ...
 
+    def discard(self, names: Collection[bytes]) -> None: ...
+
     def open_parents(self, order: Job) -> bool: ...
 
     def close_parents(self, outputs: Sequence[Output]) -> None: ...
@@ -550,6 +552,8 @@ class _Worker:
         if record and await check.shifts.precede(self, record, bool(job.parents[0]), self._evaluation_s):
             record = None
         self._doubted, self._is_held = None, False
+        if self._pool.files and found.bundle and record != found:
+            self._pool.files.discard([found.bundle.name])
         if record is None:
             self._pool.submit([job])
         else:
