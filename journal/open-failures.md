@@ -93,6 +93,12 @@ All have `--peers 4-16`. A quarter of the scenarios have bundles.
 | Commit | First seeds, in the order of the columns | Failed, with a fixed roster | `--elastic` | `--zones` | Both |
 |---|---|---|---|---|---|
 | `53d81ab1` | 872000000, 872009000, 872007000, 872017000 | 0 of 60 | 0 of 60 | 0 of 60 | 0 of 60 |
+| A few commits before `efd3d02a`, with that one's change | 873000000, 873009000, 873007000, 873017000 | 0 of 72 | 0 of 63 | 1 of 62 | 0 of 60 |
+
+The second campaign was ended early, and its unfinished runs are not counted.
+In 873007032, **a wide peer's later records outdo each one during its repeat.** A peer drops what is below two leaderboards of its own results, and counts records among those though they are not listed yet.
+So the record that passes is gone, and the best stands still. In `outdone-records.toml` it stays at 48 for 10 s while the scores rise past 110, and the lists say that they are not exact.
+Merely keeping every record that waits failed on three of three seeds, probably since the evaluators drop results by the same bar. This is [a known issue](../tests/known_issues/test_late_records.py).
 
 Five earlier seeds had breached P8. Four pass on that commit, but probes had ceased to draw on the peers' random streams, which shifts every search. So they were replayed on `e6771fb2`.
 
@@ -104,7 +110,9 @@ Five earlier seeds had breached P8. Four pass on that commit, but probes had cea
 | 871104018 | A record of 22 s waited for over 160 s, behind evaluations of 78 to 164 s. The lists rightly called no rank exact, and the same commit excuses them. But P8 gives a record only three times its own evaluation, so that is [a known issue](../tests/known_issues/test_late_records.py) |
 | 993300023, `--zones` | Not reproduced, with or without `--peers 4-16`, on `e6771fb2` or `53d81ab1` |
 
-That commit's excuse for a restart was too wide: it began when the record was found, however much later its finder crashed. It now begins at the crash, and the three seeds still pass on `e6771fb2`.
+Seed 913000205, with `--peers 1-12`, kept 23 unnamed bundles. That was the simulator's: it left the draft of each result that a shift of noisy scores sent back to be evaluated again. Real evaluators delete those, and now it does too.
+
+The excuse of `953f3e3a` for a restart was too wide: it began when the record was found, however much later its finder crashed. It now begins at the crash, and the three seeds still pass on `e6771fb2`.
 
 ## After 0.4.0
 
