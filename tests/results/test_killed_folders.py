@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from evoring.evaluate.checks.memory import Memory
 from evoring.evaluate.checks.state import Passes, Standing
@@ -18,6 +19,7 @@ from evoring.peer.island_replication.manifest import Head, Session, Stamp, Versi
 from evoring.peer.membership.totals import Totals
 from evoring.peer.storage import meta
 from evoring.results.backup.folder import Backup
+from evoring.results.elites import elites_of
 from evoring.results.fork.part import MAY_PASS
 from evoring.results.held import candidates_of, doubted_in
 from evoring.results.seal.folders import Folders
@@ -117,3 +119,11 @@ def test_a_spool_that_cannot_be_read_does_not_pass_for_an_empty_one(tmp_path, mo
     assert "Input/output error" in Backup.open(tmp_path / "backup").contents.lacks[-1]
     with pytest.raises(MAY_PASS):
         Folders(run, [folder], is_strict=True)
+
+
+@pytest.mark.parametrize(("spooled", "is_complete"), [(ENTRIES[1], True), (BEST, False)])
+def test_the_elites_are_incomplete_while_a_record_has_had_no_repeat(tmp_path, spooled, is_complete):
+    run, folder = killed(tmp_path, Scored(LAST_JOB + 1, record(spooled), 0.0))
+    with Folders(run, [folder]) as source:
+        with_niches = replace(run, problem=replace(run.problem, niches=(2,)))
+        assert elites_of(with_niches, source, "niches").complete == is_complete

@@ -5,6 +5,7 @@ import msgspec
 from evoring.model import elites, views
 from evoring.model.search import Run
 from evoring.results.collect import is_in_reach
+from evoring.results.held import doubted_in
 from evoring.results.seal.seal import Sealed
 
 
@@ -25,7 +26,7 @@ def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
         fields = label.id.hex(), label.score * seal.sign + 0.0, label.is_archived, traits.objectives, traits.niche
         listed.append(views.Elite(*fields, *described))
     coarse = elites.too_coarse(run.problem, [each.objectives for each in listed]) if resolution else ()
-    is_complete = seal.lacks_elites(whole) not in (True, kind)
+    is_complete = seal.lacks_elites(whole) not in (True, kind) and not doubted_in(source)
     return views.Elites(listed, len(seal.unread), is_complete, resolution, coarse)
 
 
