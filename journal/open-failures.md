@@ -98,7 +98,8 @@ All have `--peers 4-16`. A quarter of the scenarios have bundles.
 The second campaign was ended early, and its unfinished runs are not counted.
 In 873007032, **a wide peer's later records outdo each one during its repeat.** A peer drops what is below two leaderboards of its own results, and counts records among those though they are not listed yet.
 So the record that passes is gone, and the best stands still. In `outdone-records.toml` it stays at 48 for 10 s while the scores rise past 110, and the lists say that they are not exact.
-Merely keeping every record that waits failed on three of three seeds, probably since the evaluators drop results by the same bar. This is [a known issue](../tests/known_issues/test_late_records.py).
+Merely keeping every record that waits failed on three of three seeds, probably since the evaluators drop results by the same bar. Records that wait no longer count, and eight of eight seeds pass.
+While nearly every result is a record, evaluators therefore send more weights. That cost was not measured on real peers.
 
 Five earlier seeds had breached P8. Four pass on that commit, but probes had ceased to draw on the peers' random streams, which shifts every search. So they were replayed on `e6771fb2`.
 

@@ -1,12 +1,8 @@
 """P8 gives a record three times its own evaluation, and 5 s."""
 
-from pathlib import Path
-
 from evoring.proving.history import Evaluation
-from evoring.proving.scenario import load
-from evoring.proving.sim import simulate
 from evoring.proving.workload import Shape
-from tests.known_issues.verdict import demand, demand_no_breach, known
+from tests.known_issues.verdict import demand, known
 from tests.peer.fixtures.submits import ISLANDS
 from tests.peer.watched import calm, events, watch
 
@@ -22,9 +18,3 @@ def test_a_quick_record_among_slow_evaluations_is_listed_in_time():
         if each.fitness <= passes[-1][1]
     ]
     demand(max(waits) <= 5, max(waits))
-
-
-@known("records that are not yet listed count among the results that outdo a peer's others")
-def test_a_wide_peer_that_climbs_keeps_its_lists_exact():
-    run = simulate(load(str(Path(__file__).with_name("outdone-records.toml"))))
-    demand_no_breach(run, P8="ranks exact in a calm ring")

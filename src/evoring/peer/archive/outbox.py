@@ -116,8 +116,9 @@ class Outbox:
             if not (is_withheld or self._post_if_elite(record, now() - waited_s)):
                 self.note_dropped(rank, waited_s)
             return
-        if not is_withheld:
-            self.post(record, waited_s=waited_s, is_direct=True)
+        if is_withheld:
+            return  # it outdoes nothing before it is listed, or a steady climb would drop each record during its repeat
+        self.post(record, waited_s=waited_s, is_direct=True)
         if record.id not in self._own_ids and rank[0] > self._floor:
             self._own_ids.add(record.id)
             heapq.heappush(own, rank)
