@@ -52,7 +52,7 @@ Slower functions fit more rounds into one evaluation, and were not measured. Nor
   They now run side by side, up to one for each worker, and each finder reproduces the reference once. That scenario takes 340 s. The hub hears the highest score in each objective.
 - **Open: a narrow peer with several objectives.** With two workers for each objective, such a repeat takes one evaluation's time. With fewer it can take two, and a stop may meet one repeat under way and another due.
   A lone peer with three objectives breached P5 in 6 of 6 seeds with one worker, 2 of 6 with two, 2 of 12 with three, and 0 of 6 with eight. No order of the work helps one worker, which has up to four evaluations to make after its job. Other peers could take some, but a lone peer has none.
-- **Random scenarios:** of 249 from seed 913000000 with `--peers 1-12`, and 93 from 914000000 with `--peers 1-6`, five failed. Two are those above, and two were the checker's, about late records. In 913000205 a peer keeps 23 unnamed bundles, which is not traced.
+- **Random scenarios:** of 249 from seed 913000000 with `--peers 1-12`, and 93 from 914000000 with `--peers 1-6`, five failed. Two are those above, and two were the checker's, about late records. In 913000205 a peer kept 23 unnamed bundles, since the simulator left drafts that real evaluators delete.
 - **The small falcon's goodput** fell by up to 6.4 points in its worst 5 s, since the measure counted repeats as lost time. They now have a row of their own, "Repeats of records", with a target of 0.3% from 600 cores on.
   They are no goodput, and are not "evaluated twice". Only the dip after a fault leaves their time out, before and after alike. A simulated worker logs each. In a drill, a logged repeat explains at most one later evaluation of its record and one of the reference, at that peer and during it.
 
