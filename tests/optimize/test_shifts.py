@@ -33,10 +33,17 @@ def test_a_resume_after_a_shift_begins_anew_unless_the_fitness_is_measured():
     first = minimize(around(100), Float(0, 1), evaluations=10, **NOISY)
     second = minimize(around(104), Float(0, 1), evaluations=20, **NOISY)
     assert second.dir != first.dir and evoring.load(first.dir).evaluations == 10
-    with pytest.raises(InvalidInput, match=r'has shifted .* measured=\["fitness"\]'):
+    with pytest.raises(InvalidInput, match=r'(has shifted|now gives) .* measured=\["fitness"\]'):
         minimize(around(104), Float(0, 1), evaluations=20, dir=first.dir, **NOISY)
     measured = minimize(around(104), Float(0, 1), evaluations=20, dir=first.dir, measured=["fitness"], **NOISY)
     assert measured.evaluations == 20
+
+
+def test_a_shift_that_old_results_show_has_the_same_remedy():
+    minimize(around(100), Float(0, 1), evaluations=10, dir="a", **NOISY)
+    with pytest.raises(InvalidInput, match=r'now gives .* measured=\["fitness"\]'):
+        minimize(around(200), Float(0, 1), evaluations=20, dir="a", **NOISY)
+    assert minimize(around(200), Float(0, 1), evaluations=20, dir="a", measured=["fitness"], **NOISY).evaluations == 20
 
 
 def test_a_shift_ends_the_call_and_its_last_results_stay_flagged_until_they_are_scored_again():

@@ -82,4 +82,5 @@ def test_the_user_can_vouch_for_a_peak_of_memory_that_depends_on_the_calling_pro
         with pytest.raises(InvalidInput, match="only a measurement") as refusal:
             minimize(loss, Float(0, 1), evaluations=5, **options)
         options["version"] = str(refusal.value).split('"')[1]
+        options["points"] = [0.0]  # a record, before whose repeat the peer compares an old result
         assert minimize(loss, Float(0, 1), evaluations=5, **options).evaluations == 5

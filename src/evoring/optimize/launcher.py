@@ -374,6 +374,9 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
         reason = f"{folder.path} holds the search of another function: {difference}"
         raise _Changed(reason, f"Give a new dir{_VERSION_ADVICE}")
     (folder.path / outcome.DOUBT).unlink(missing_ok=True)
+    if request.voucher == voucher_for(run) and not run.problem.noisy and (later := run.problem.objective_names[1:]):
+        measured = tuple(dict.fromkeys((*(run.problem.measured or ()), *later)))  # or its peers would compare them
+        run = replace(run, problem=replace(run.problem, measured=measured))
     if request.peers not in (None, run.peers):
         _note(f"the ring in {folder.path} keeps its number of peers, {run.peers}; they share the workers")
     if (run := opening.with_shipment(folder, run, request, _note)) != saved:

@@ -7,6 +7,7 @@ What the hashes leave in doubt never counts as unchanged. Then every result is e
 """
 
 import itertools
+import json
 import math
 import operator
 import random
@@ -86,6 +87,10 @@ def _difference_in_some(folder: RingFolder, run: Run, request: Request, note: Ca
 def _with_remedy(found: str | None, run: Run) -> str | None:
     version = f"{run.identity['version']} {voucher_for(run)}" if "version" in run.identity else voucher_for(run)
     remedy = f'if that is only a measurement, as of memory, version="{version}" goes on with it'
+    if found and found != OTHER_TRAITS and run.problem.noisy:
+        name, declared = run.problem.objective_names[0], run.problem.measured or ()
+        remedy = f"if it varies with the machine, as a time does, pass measured={json.dumps([*declared, name])}"
+        return found if name in declared else f"{found} ({remedy})"
     return f"{found} ({remedy})" if found == OTHER_TRAITS else found
 
 
@@ -251,10 +256,11 @@ def _noisy_difference(
     """One outlier is no evidence; it takes half of the samples."""
     doubted: dict[int, list[Record]] = {at: [] for at in range(len(samples))}
     found = list(doubted.values())  # these lists grow
+    could_give = _could_measure if problem.may_be_measured(problem.objective_names[0]) else could_draw
 
     def finding(at: int) -> str | None:
         fitness, draws = samples[at][1], [each.fitness for each in doubted[at]]
-        if draws and could_draw(fitness, draws, problem.tolerance):
+        if draws and could_give(fitness, draws, problem.tolerance):
             return OTHER_TRAITS if traits and _has_changed(traits[at], doubted[at], problem) else None
         now = f"{min(draws):.6g} to {max(draws):.6g}" if draws else "no fitness"
         return f"it now gives {now} where it gave {fitness:.6g}"
