@@ -19,7 +19,7 @@ from tests.host.support import on_uvloop, until
 
 
 @on_uvloop
-async def test_a_killed_evaluation_resumes_and_shows_only_new_progress(tmp_path):
+async def test_a_killed_evaluation_resumes_and_shows_only_new_progress(tmp_path, tmp_path_factory):
     work = job(steps=30, step_s=0.02, saves=True)
     with a_pool(tmp_path) as pool:
         pool.submit([work])
@@ -32,12 +32,14 @@ async def test_a_killed_evaluation_resumes_and_shows_only_new_progress(tmp_path)
     assert result.record.candidate().metrics["began"] >= 5
     assert (tmp_path / "trials" / work.ids[0].hex() / "files" / "step").exists(), "the result is not yet safe"
 
-    doomed = job(steps=9, hangs_at=4)  # without checkpoints, it gets no further the second time
+    hangs = tmp_path_factory.mktemp("outside") / "hangs"
+    doomed = job(steps=9, hangs_at=4, says_so_in=str(hangs))  # without checkpoints, it gets no further the second time
     for shown in (True, False):
         with a_pool(tmp_path, timeout_s=1.0) as pool:
             pool.submit([doomed])
-            await until(lambda: pool._slots[0]._process.trial.reports == 3)
+            await until(hangs.exists)
             assert bool(pool.in_flight()) == shown
+        hangs.rmdir()
 
 
 @on_uvloop

@@ -42,6 +42,8 @@ def test_no_rank_is_exact_below_a_result_that_is_still_with_its_evaluator(tmp_pa
     (search.parent / "hill.py").write_text(PROBLEM.format(stall=str(stall), log=str(tmp_path / "log"), late=late))
     ring = new_ring(search, 2)
     ring.start()
+    until(lambda: ring.anyone.submit({"x": 1.0}), "the best")  # a later record's repeat could wait behind the stall
+    until(lambda: all(client.best().fitness == 1.0 for client in ring.clients), "its repeat")
     until(lambda: len((top := ring.anyone.top(20)).candidates) == top.exact_to == 20, "an exact list")
     stall.mkdir()
     until((stall / "began").exists, "the result")
