@@ -565,6 +565,11 @@ A model that had made none of these changes read them.
 | `optimize/test_listen.py`, on a setting | Stops the run once a score is beyond the former target. The joiner scores alike in draws, in place of at a first point. It demands the same refusal | Only a measured winner meets a noisy target, and the caller's peer measured the true score. The baseline was also not of that point in two of four runs, so the joiner was held |
 | `optimize/test_files_come_and_go.py`, on a comment | Hides the other folders' test modules | Its function imports by name and says `check=True`, which could name `tests.proving.check`. From there the fingerprint reached every collected test, with a syntax tree of the whole source, and values that it cannot compare |
 | `known_issues/test_near_misses.py`, on eight results | Takes seeds 32 to 95 | The first 24 all pass now, but 4 of the first 64 do not, so the issue stays open |
+| `optimize/test_whole_answers.py`, on a winner's weights | Gives all four structures as points, to one worker | A random structure could end before the only point, and become the baseline's. It failed in 7 of 12 runs |
+| `optimize/test_unseen_edits.py`, on a peak of memory | Stricter: the vouched call always finds a record | The product was wrong in 3 of 10 runs. Before a record's repeat the peer compares an old result, and knew of no voucher. A vouched call now treats its later objectives as `measured` |
+| `optimize/test_shifts.py`, on a resume | Accepts the refusal by the sample of old results too, and demands the same remedy of it. A new test has a shift that this sample always sees | Either check may see a shift of four deviations first. The product was wrong too: the sample ignored `measured` for the fitness, and did not name it |
+| `ring/test_late_results.py` | First submits the best that random structures can reach | A record could wait for its repeat behind the stalled evaluator, and no list is exact then. This was inferred from the code, after one failure |
+| `host/test_trial.py`, on a killed evaluation | Waits for the function to say that it hangs, not for exactly three reports | That counter also counts signs of life, as in a wait of 0.1 s. This was inferred from the code too |
 
 ## Set-ups that no longer reached their trigger
 
