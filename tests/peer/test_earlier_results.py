@@ -29,7 +29,8 @@ def test_a_submit_takes_the_feasible_result_though_a_violating_one_scores_more(k
 
     def peer(me):
         ctx = Mock(me=me, sign=1.0, rpc=Mock(call=lambda to, request, _: peers[to]._on_fetch(request, me)))
-        outbox = Mock(records={}, unrepeated={}, delivered={ID: LEADER} if me == keeper else {})
+        outbox = Mock(records={}, delivered={ID: LEADER} if me == keeper else {})
+        outbox.withholds.return_value = outbox.is_above_the_best.return_value = False
         islands = Islands(IslandSettings(count=1), 1.0, Random(1))
         if me == 0:
             islands.add_result(OPEN, VIOLATING, ())
@@ -45,7 +46,8 @@ def test_a_submit_is_evaluated_if_the_only_result_is_a_migrant_whose_weights_are
     async def script(stage, machines):
         nodes = await rest(machines, 0)
         structure, gone = submission(1), Bundle(bytes(16), 1_000_000, is_folder=False)
-        record = seal(structure_id(structure), canonical(structure), (), Result(1000.0), bundle=gone)
+        best = nodes[2].register.run_state.best_rank[0]  # a better one may have had no repeat, and is not offered
+        record = seal(structure_id(structure), canonical(structure), (), Result(best), bundle=gone)
         nodes[2].state.add_migrant(record)
         assert await nodes[0].earlier.find(record.id) == record
         answer = await machines[0].request("submit", structure)
