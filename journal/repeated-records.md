@@ -98,6 +98,8 @@ A peer that wanted its copy of the best fetched that id from one of them, and ke
 
 A record now becomes its lineage's best only when it is released. Two other doors are shut with that one: the copy of the best takes nothing above the register's score, and a submit reuses no member of an island that is above it, since pooling shares records at once.
 
+The same check then found a fourth. A fluke that has migrated stays on the other island, and a restore listed it like any member. An import now scores again any member that is above every leader of the old run.
+
 ## What a repeat does not show
 
 - A wrong score below the best. The next reference finds its machine.

@@ -13,7 +13,7 @@ from evoring.peer.archive.store import label_of
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.fork.intake import Intake
-from evoring.results.fork.part import Item
+from evoring.results.fork.part import Item, Part
 from evoring.results.fork.reading import Reader
 
 ID = bytes(16)
@@ -61,3 +61,16 @@ def test_a_leader_without_weights_stays_absent_though_a_worse_result_is_taken(no
     assert take_a_part(worse) == {(2.0, ID)}
     assert node.archived == [worse]
     assert take_a_part(better if comes_later else worse) == (set() if comes_later else {(2.0, ID)})
+
+
+@pytest.mark.parametrize(
+    ("score", "noisy", "is_rescored"), [(2.0, False, True), (1.0, False, False), (2.0, True, False)]
+)
+def test_a_member_of_an_island_above_every_leader_is_scored_again(node, score, noisy, is_rescored):
+    sign, part, intake = node.ctx.sign, object.__new__(Part), MagicMock(add=AsyncMock(return_value="added"))
+    part.id, part.seal = 0, MagicMock(sign=sign, results={}, entries=list)
+    part.seal.board.leaders, intake.run.problem.noisy = [label_of(result(sign), sign)], noisy
+    reader, member = Reader(MagicMock(), intake, MagicMock()), result(score * sign)
+    reader._may_keep = lambda _: True
+    asyncio.run(reader._add(part, Item((member.ref,)), member))
+    assert (intake.add.call_args.args[-1] is not None) == is_rescored

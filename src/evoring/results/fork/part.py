@@ -1,7 +1,9 @@
 """One part of an old run, as the importer reads it: a seal's results in an order that is the same at every start."""
 
 import asyncio
+import functools
 import hashlib
+import math
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -149,6 +151,16 @@ class Part:
 
     def is_doubted(self, record: Record) -> bool:
         return record.ref in self.seal.results and self.seal.results[record.ref].is_doubted
+
+    def is_above_every_leader(self, record: Record) -> bool:
+        """Islands take a record before its repeat, and only its finder drops it if that fails."""
+        return not record.violation and record.fitness * self.seal.sign > self._best_listed
+
+    @functools.cached_property
+    def _best_listed(self) -> float:
+        """Infinite without an index, since better results may then be listed in other folders."""
+        indexed = max((each.score for each in self.seal.board.leaders), default=math.inf)
+        return max([indexed, *map(self.seal.score, self.seal.entries())])
 
     def is_dropped(self, record: Record) -> bool:
         origin = record.open().origin
