@@ -104,6 +104,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The checks on real processes before 0.4.0](outside-check-of-0.4.0.md) | Fast churn, 122 scenarios and the earlier bugs, with each failure |
 | | [The checks on real processes before 0.5.0](outside-check-of-0.5.0.md) | 124 scenarios and the records of clients, with each failure |
 | | [Clients' records before 0.4.0](client-records-of-0.4.0.md) | Each promise, judged from what clients saw while zones failed |
+| | [Clients' records before 0.6.0](client-records-of-0.6.0.md) | Repeats, winners and losses under faults, and two ways in which a fluke became the best |
 | | [Open failures](open-failures.md) | What 30,000 random scenarios found, and what is not fixed |
 | | [What the fixes cost](cost-of-the-fixes.md) | Nothing that shows at 50 ms an evaluation |
 | | [The known faults of 0.4.0](known-faults.md) | What became of each, and where the documents disagree |
