@@ -582,3 +582,17 @@ A model that had made none of these changes read them.
 | `late-recount` | Its faults and its stop come 4 s later. As it was, it is the known issue `news-behind-a-cut` | Since links are measured first, 7 entries were acknowledged before its partition, where 0.5.0 had 76. Now 79 are. It does not fail with its bug planted, so `test_recounts.py` now tests that directly, and does |
 | `test_a_submit_is_evaluated_if_the_only_result_is_a_migrant_...` | The migrant ties with the best, where it scored 1,000 | One above the best may have had no repeat, and is no longer offered to a submit. The test still demands that it is offered, and that all three holders then have whole weights |
 | The known issue `late-order` | The bad network lasts until 0.2 s before the zone dies, with a second of jitter | It had begun to pass with 0.6 s to spare, though nothing was fixed. It now fails on the three seeds tried. Each open scenario must now pass on four seeds to count as fixed |
+
+## The last changes, read again
+
+A model that wrote none of them read the last 36 commits that change tests or checkers. These are looser than before, and have not been restored.
+
+| Test | How |
+|---|---|
+| `test_stalled_deliveries.py` | Repeats count towards its evaluations, so 8 new ones can pass where 21 were demanded |
+| `test_measuring_takes_little_of_a_link_that_stays_too_slow` | Stricter for each link, but the whole run may send 3.4 MB, where it was 1.125 |
+| The dips, and "Evaluated twice" | They leave out the repeats of records, whose own target begins at 600 cores. So the small falcon has no bound on them |
+| The checker of winners | It allows 128 more repeats for each continuation |
+| `late-recount` | Its faults come 4 s later. The original fails, and is a known issue |
+| `test_poor_links.py`, on large weights | Its evaluations take 70 s, so no children compete with the repair |
+| `optimize/test_shifts.py`, on a resume | It accepts the refusal of either check |

@@ -49,3 +49,14 @@ So that start was timed alternately on an idle machine, with 4 peers of 16 evalu
 | `973f3f40` | 43,760, 48,448 and 47,322 |
 
 The later fixes cost 10% there. That was not traced to any one of them.
+
+## After 0.5.0
+
+Repeated records, the notes of finished results and the cheaper watch were timed together, in turn with `84282b87`, on eight cores of an idle machine: `python -m studies.speed.cheap free --rounds 1`, three times each.
+
+| Commit | Free evaluations a second | Evaluated twice |
+|---|---|---|
+| `84282b87` | 19,909, 22,187 and 21,172 | 0.006 to 0.007% |
+| `39cb62dc` | 21,839, 24,090 and 24,776 | 0.020 to 0.026% |
+
+So the fixes have not slowed that case. The ranges overlap, and no change was timed by itself.

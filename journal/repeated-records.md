@@ -103,6 +103,7 @@ The same check then found a fourth. A fluke that has migrated stays on the other
 ## What a repeat does not show
 
 - A wrong score below the best. The next reference finds its machine.
+- A fluke that has migrated to another island before its repeat. It never becomes the best, but once a true result has passed it, a submit or a restore can list it below that.
 - A machine that is wrong every time for this structure, and right for the reference.
 - A fluke whose repeat fails three times, or whose parents are gone if its problem looks at them. Only the reference vouches for it.
 - A fluke in a later objective alone, which may be a measured time. A fluke in a niche or inside the front is no record.

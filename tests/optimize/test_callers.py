@@ -15,6 +15,7 @@ import pytest
 
 import evoring
 from evoring import Float
+from evoring.model.errors import InvalidInput
 from evoring.optimize import task
 from studies.optimize import callers
 
@@ -176,5 +177,5 @@ def test_what_a_sample_in_the_caller_does_to_the_functions_variables_is_no_other
         first, _, last = map(search, (6, 9, 12))
         assert seen and (last.dir, last.evaluations) == (first.dir, 12)
         peak = 2
-        with pytest.raises(evoring.EvoringError, match="another search"):
+        with pytest.raises(InvalidInput, match="another search"):
             evoring.minimize(loss, Float(0, 3), evaluations=15, workers=1, dir=first.dir)

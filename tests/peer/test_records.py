@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from unittest.mock import MagicMock
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from evoring import Result
 from evoring.evaluate.checks import records as repeats
 from evoring.model.search import StopRules
 from evoring.peer.search import records
+from evoring.peer.search.state import State
 from evoring.proving.faults import Join
 from evoring.proving.history import Call, Evaluation, Launch
 from evoring.proving.scenario import Load
@@ -213,3 +215,19 @@ def test_a_fluke_that_waits_is_given_to_nobody_and_displaces_no_lineages_best(ri
     assert not stopped and any(each.fields["fitness"] > 5 for each in events(run, "record_repeated"))
     assert 0 < max(offered) < 1
     assert all(each == sorted(each) for each in bests.values())
+
+
+def test_a_saved_record_that_the_best_has_passed_becomes_its_lineages_best(ring):
+    noted = []
+
+    def look(stage, machines):
+        for node in evolving(machines).values():
+            if not noted and (waiting := node.outbox.doubted()):
+                record = max(waiting, key=lambda each: each.fitness)
+                saved, other = node.state.snapshot(()), State(node.ctx, MagicMock(withholds=lambda id: False))
+                assert record.ref not in saved.manifest.head.lineage_bests
+                other.merge_members(saved)  # which withholds nothing, as if the best had risen
+                noted.append(record in other.islands.bests.values())
+
+    ring(lambda *_: 0, peers=1, cost_s=2, duration_s=10, look=look)
+    assert noted == [True]

@@ -74,3 +74,13 @@ def test_a_member_of_an_island_above_every_leader_is_scored_again(node, score, n
     reader._may_keep = lambda _: True
     asyncio.run(reader._add(part, Item((member.ref,)), member))
     assert (intake.add.call_args.args[-1] is not None) == is_rescored
+
+
+def test_a_restore_takes_the_worse_result_if_a_doubted_one_cannot_be_scored_again():
+    better, worse = result(2.0), result(1.0)
+    intake = MagicMock(add=AsyncMock(side_effect=["failed", "added"]), with_bundles=lambda each, _: nullcontext(each))
+    part = MagicMock(is_dropped=lambda _: False, is_doubted=lambda record: record is better)
+    part.read = lambda item: better if item.refs[0] == better.ref else worse
+    reader = Reader(MagicMock(call=AsyncMock(side_effect=lambda work: work())), intake, MagicMock())
+    assert asyncio.run(reader._take(part, Item((better.ref, worse.ref), archived=True))) is None
+    assert [call.args[0] for call in intake.add.call_args_list] == [better, worse]

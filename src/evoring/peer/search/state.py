@@ -324,6 +324,7 @@ class State:
         for ref, *parents in head.unrepeated:
             if ref in records:
                 self._post_late(records[ref], tuple([records[each] for each in parents if each in records]))
+                self.islands.note_best(records[ref])  # unless it waits again
 
     def take_salvaged(self, manifest: Manifest, spool: list[Spooled]) -> bool:
         """Results that the last session's workers finished after its last commit count as that session's.

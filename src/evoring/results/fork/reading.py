@@ -152,6 +152,8 @@ class Reader:
         outcome = await self._intake.add(old, item.homes, item.archived, None if is_kept else rescore)
         self._counts[outcome] += 1
         self._counts["kept"] += is_kept and outcome != "known"
+        if outcome == "failed" and self._run.fork.restores and (worse := item.refs[1:]):  # one may be acknowledged
+            await self._take_or_raise(part, item._replace(refs=worse))
 
     async def _take_history(self, part: Part) -> None:
         """A restored run goes on with the old counts, so it takes the files as they are. A fork takes only the rows."""
