@@ -596,3 +596,5 @@ A model that wrote none of them read the last 36 commits that change tests or ch
 | `late-recount` | Its faults come 4 s later. The original fails, and is a known issue |
 | `test_poor_links.py`, on large weights | Its evaluations take 70 s, so no children compete with the repair |
 | `optimize/test_shifts.py`, on a resume | It accepts the refusal of either check |
+
+`test_lineages_that_tie_with_the_best_are_listed_after_it` needs a tied lineage with a higher id than the best's, and a shift in timing left it none. It now plants one, and demands the same. That change has had no second reader.

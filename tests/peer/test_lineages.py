@@ -170,6 +170,8 @@ def test_lineages_that_tie_with_the_best_are_listed_after_it(monkeypatch):
 
     async def script(stage, machines):
         await sleep(stage, 20)
+        late = seal(b"\xff" * 16, b"0", (), Result(1.0))  # a peer that has 16 lineages takes in no further tie
+        evolving(machines)[1].state.islands.bests[late.lineage] = late
         return await machines[0].request("best", None), (await machines[0].request("lineages", 16)).candidates
 
     scenario = calm(4, ISLANDS, ArchiveSettings(size=1), workload=QUICK, duration_s=30)
