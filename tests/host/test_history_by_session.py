@@ -31,6 +31,7 @@ class Process:
             history=log,
         )
         outbox = SimpleNamespace(saved=list, lost_elites=list, cut=None, note_cut=lambda cut: None, unrepeated={})
+        outbox.withholds = lambda id: False
         self.state = State(ctx, outbox)
         for version in versions:
             self.state.merge(version)
