@@ -598,3 +598,5 @@ A model that wrote none of them read the last 36 commits that change tests or ch
 | `optimize/test_shifts.py`, on a resume | It accepts the refusal of either check |
 
 `test_lineages_that_tie_with_the_best_are_listed_after_it` needs a tied lineage with a higher id than the best's, and a shift in timing left it none. It now plants one, and demands the same. That change has had no second reader.
+
+The expected failure on a full core now also accepts too few exact ranks, which its known issue already names and seed 7 now shows. That too has had no second reader.

@@ -31,5 +31,8 @@ def test_a_ring_on_one_slow_core_is_soon_back_to_normal(monkeypatch, seed):
         )
     )
     demand_no_breach(
-        run, progress="TimeoutError|with 503|never logged|after the last fault", remedies="has not finished"
+        run,
+        progress="TimeoutError|with 503|never logged|after the last fault",
+        remedies="has not finished",
+        P8=r"called only \d+ ranks exact",
     )
