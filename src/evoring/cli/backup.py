@@ -5,22 +5,18 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.present_code import OLD_CODE, beside_disks, is_behind_its_disks, is_behind_the_ring
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.evaluate.checks.memory import SHIFTS, baseline_of, decoded
 from evoring.evaluate.checks.state import Tested
-from evoring.evaluate.project import updates
+from evoring.evaluate.project import bans, updates, withholding
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.credentials import stored_with_keys
-from evoring.evaluate.project.withholding import require_sendable
 from evoring.launch.folder import RingFolder
 from evoring.model.baseline import Baseline
 from evoring.model.errors import InvalidInput, Unsure
-from evoring.model.files import load_run
 from evoring.model.search import Run
 from evoring.results.backup import restoring, taking
 from evoring.results.backup.folder import Backup, warn_of_a_later_one
@@ -58,6 +54,8 @@ def backup(
                 if not is_behind and writer.snapshots - {run.snapshot}:  # an update may have come meanwhile
                     with suppress(Unsure):  # a backup outlasts the peer that it was pointed at
                         is_behind = is_behind_the_ring(run, client)
+                has_news = withholding.look(withholding.at_home(as_written))
+                (bans.tell_the_ring if has_news else bans.exchange)(run, [client.address])
         lacks += [OLD_CODE] * is_behind
         lacks += _why_it_gets_no_snapshot(run) or writer.add_snapshot()
         if run.problem.noisy or run.problem.objectives:
@@ -93,10 +91,8 @@ def _why_it_gets_no_snapshot(run: Run) -> list[str]:
             f"it has no snapshot, since the run's holds a key in {some_of(exposed)}. Move that out of the project, "
             "and take a new snapshot with `evoring update --same-fitness`"
         ]
-    if run.problem.is_a_call and run.folder and (shipped := RingFolder(Path(run.folder)).shipped).exists():
-        run = replace(run, problem=replace(run.problem, directory=load_run(shipped).problem.directory))
     try:
-        require_sendable(run)
+        withholding.require_sendable(withholding.at_home(run))
     except InvalidInput as error:
         return [f"it has no snapshot, since it would be sent {error}"]
     return []

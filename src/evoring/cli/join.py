@@ -49,7 +49,7 @@ def invite(run_file: RunFile = None, /, *, out: Path, target: Target = ANY) -> N
         Where to write the invitation. Its holder can be a peer, so keep it private. Only an invitation is replaced.
     """
     with target.connect(run_file, USUAL_WAIT_S) as client:
-        run = for_joiners(client.run)
+        run = for_joiners(client.run, target.addresses(run_file))
         contacts = merged(_known_to(client), contacts_of(client.ring().members))
     write_invitation(run, contacts, out)
     say(f"Wrote {out}. Keep it private. On each machine: evoring join {out.name} {JOINING}")

@@ -18,7 +18,6 @@ from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.memory import Memory, recall
 from evoring.evaluate.checks.state import Tested
 from evoring.evaluate.project.contents import some_of
-from evoring.evaluate.project.withholding import require_sendable
 from evoring.evaluate.trials import rungs
 from evoring.evaluate.workers.culprits import Attempts, Culprits
 from evoring.evaluate.workers.pool import WorkerPool
@@ -281,12 +280,14 @@ class Lifetime:
         """
         await asyncio.sleep(0 if self._setup.folder.is_fresh else HTTP_DELAY_S)
         await late.load("evoring.web.server")
+        await late.load("evoring.host.sending")
+        from evoring.host.sending import ProjectSender
         from evoring.web.server import Process, serve
 
         run, http, workers = self._run, self._setup.http, len(self._setup.workers)
-        sendable, process = partial(require_sendable, run), Process(self._http_address, self._started_s)
-        async with serve(PeerApi(peer), run, http, self._scrapes, workers, self._in_use, sendable, process):
-            await _forever()
+        sender, process = ProjectSender(run, self._http_address), Process(self._http_address, self._started_s)
+        async with serve(PeerApi(peer), run, http, self._scrapes, workers, self._in_use, sender, process):
+            await (sender.keep_looking() if run.snapshot else _forever())
 
     async def _rest_when_told(self, peer: Peer) -> None:
         while mark := self._options.resting:

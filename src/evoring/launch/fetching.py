@@ -7,14 +7,15 @@ operator has signed. Names come from those two alone, and nothing that is fetche
 import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import msgspec
 
 from evoring.client import Client
-from evoring.evaluate.project import snapshot, updates
-from evoring.model.errors import EvoringError, NotFound, Unsure
+from evoring.evaluate.project import bans, snapshot, updates
+from evoring.evaluate.project.withholding import require_unbanned
+from evoring.model.errors import EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.search import Run
 from evoring.web.link import Request
 from evoring.web.project import PART_BYTES, Wanted, key_of
@@ -25,8 +26,14 @@ def fetch_project(run: Run, addresses: Sequence[str], only_news: bool = False) -
     with ExitStack() as held:
         draft = Path(held.enter_context(tempfile.TemporaryDirectory(prefix=".evoring-")), "download")
         members = [held.enter_context(_Member(run, address)) for address in addresses]
+        learn_bans = cache(partial(bans.exchange, run, addresses))  # the one that sends may have been away
 
         def downloads(of: str, name: str) -> Iterator[Path]:
+            learn_bans()
+            try:
+                require_unbanned(run, [name])
+            except InvalidInput as error:
+                raise Unsure(f"this machine would be sent {error}") from None
             reason = "none answers"
             for member in list(members):
                 try:

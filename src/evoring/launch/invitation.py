@@ -19,9 +19,9 @@ def write_invitation(run: Run, contacts: Contacts, path: Path) -> None:
     write_run(replace(for_joiners(run), copied_from=(), contacts=contacts), path)
 
 
-def for_joiners(run: Run) -> Run:
-    """Raises InvalidInput if no machine could join with it."""
-    from evoring.evaluate.project.withholding import require_sendable  # slow to import, and clients load this module
+def for_joiners(run: Run, members: Sequence[str] = ()) -> Run:
+    """Raises InvalidInput if no machine could join with it. The ring is told why, also through these `members`."""
+    from evoring.evaluate.project import bans, withholding  # slow to import, and clients load this module
 
     if not run.secret:
         raise InvalidInput("a client's file cannot invite; give the run file that has the `secret`, or a peer's --dir")
@@ -31,8 +31,11 @@ def for_joiners(run: Run) -> Run:
         if not (run.project.files and (shipped := RingFolder(Path(run.folder)).shipped).exists()):
             raise InvalidInput('this search has not shipped its function; call it again with listen="HOST:PORT"')
         return load_run(shipped)
+    if withholding.look(run):
+        folder = RingFolder(Path(run.folder))
+        bans.tell_the_ring(run, [*members, *merged(contacts_in(folder), folder.contacts()).http])
     try:
-        require_sendable(run)
+        withholding.require_sendable(run)
     except InvalidInput as error:
         raise InvalidInput(f"machines that join would be sent {error}") from None
     return run

@@ -19,14 +19,33 @@ from evoring.web.access import proof
 
 PART_BYTES = 1024 * 1024  # a shorter part is a file's last
 
-Sendable = Callable[[list[str]], None]  # raises InvalidInput if one of these files must stay on this machine
-
 
 class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     key: str
     snapshot: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{16})?\Z")] = ""  # empty: the latest signed update
     name: str = ""
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 0
+
+
+class Ban(msgspec.Struct, frozen=True, order=True):
+    """The last word on whether a file may be sent: evaluate/project/bans.py."""
+
+    serial: Annotated[int, msgspec.Meta(ge=0, le=2**53)]
+    reason: str  # empty: it is lifted
+    by: str  # a machine, and the project's folder there
+
+
+Bans = dict[str, Ban]
+
+
+class Sender:
+    """What a peer asks of its machine before it sends a file. Both may wait for the disk and for other peers."""
+
+    def require_sendable(self, names: list[str]) -> None:
+        """Raises InvalidInput if one of these files must stay here."""
+
+    def trade(self, offered: Bans) -> Bans:
+        return {}
 
 
 class InUse(msgspec.Struct):
@@ -42,7 +61,7 @@ def key_of(run: Run) -> str:
     return proof(run.secret.encode(), "project")
 
 
-def read_part(run: Run, wanted: Wanted, require_sendable: Sendable = lambda names: None) -> bytes:
+def read_part(run: Run, wanted: Wanted, require_sendable: Callable[[list[str]], None] = lambda names: None) -> bytes:
     if not hmac.compare_digest(wanted.key.encode(), key_of(run).encode()):
         raise InvalidInput("only the holder of an invitation may fetch the project")
     if wanted.snapshot and stays_inside(wanted.name):

@@ -59,12 +59,10 @@ class _Peers(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Routes:
-    def __init__(
-        self, api: "PeerApi", run: Run, budget: Budget, in_use: project.InUse, sendable: project.Sendable
-    ) -> None:
+    def __init__(self, api: "PeerApi", run: Run, budget: Budget, in_use: project.InUse, sender: project.Sender) -> None:
         self.closing = asyncio.Event()
         self._api = api
-        self._in_use, self._sendable = in_use, sendable
+        self._in_use, self._sender = in_use, sender
         self._budget = budget
         self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
@@ -99,6 +97,7 @@ class Routes:
             "/v1/peer/islands": {"GET": _plain(api.islands)},
             "/v1/peer/snapshot": {"GET": self._snapshot},
             "/v1/project": {"POST": self._project},
+            "/v1/project/bans": {"POST": self._bans},
             "/v1/ticket": {"POST": self._ticket},
             "/v1/start": {"POST": self._start},
             "/v1/stop": {"POST": self._stop},
@@ -183,10 +182,14 @@ class Routes:
 
     async def _project(self, request: web.BaseRequest) -> web.StreamResponse:
         wanted = await _read_json(request, project.Wanted)
-        arguments = self._run, wanted, self._sendable
+        arguments = self._run, wanted, self._sender.require_sendable
         async with self._downloads.of(lambda: asyncio.to_thread(project.read_part, *arguments)) as part:
             self._budget.charge(limits.LOOKUP_PRICE_S + len(part) * limits.BYTE_PRICE_S)
             return await send(request, answer(part, "application/octet-stream"))
+
+    async def _bans(self, request: web.BaseRequest) -> web.StreamResponse:
+        self._budget.charge(limits.LOOKUP_PRICE_S)
+        return as_json(await asyncio.to_thread(self._sender.trade, await _read_json(request, project.Bans)))
 
     async def _get(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(await self._look_up(self._api.get, request))

@@ -21,7 +21,7 @@ from evoring.web.access import link_key, proof, proof_at, signature, viewing_key
 from evoring.web.answers import Refused, as_json, overloaded, refusal
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection, Door
-from evoring.web.project import InUse, Sendable
+from evoring.web.project import InUse, Sender
 from evoring.web.routes import Routes, send
 
 if TYPE_CHECKING:
@@ -51,7 +51,7 @@ async def serve(
     scraped: scrapes.Scrapes | None = None,
     cores: int = 1,
     in_use: InUse | None = None,
-    sendable: Sendable = lambda names: None,
+    sender: Sender | None = None,
     process: Process | None = None,
 ) -> AsyncIterator[None]:
     """Serve `api` on a bound TCP socket for the length of the block, and then close the socket."""
@@ -68,7 +68,7 @@ async def serve(
     door = Door(tls_for, Budget(min(cores * limits.DOOR_SHARE, limits.MOST_DOOR_SHARE), limits.BURST_S))
     budget = Budget(min(cores * limits.CLIENTS_SHARE, limits.MOST_CLIENTS_SHARE), limits.BURST_S)
     place = "{}:{}".format(*sock.getsockname())
-    routes = Routes(api, run, budget, in_use or InUse(), sendable)
+    routes = Routes(api, run, budget, in_use or InUse(), sender or Sender())
     process = process or Process(place, time.time())
     gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes(), place, routes, process)
     server = web.Server(gate.handle, handler_cancellation=True)

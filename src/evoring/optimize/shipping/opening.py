@@ -14,11 +14,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from evoring.evaluate.project import snapshot
+from evoring.evaluate.project import bans, snapshot
 from evoring.evaluate.project.contents import some_of, variable_digest
 from evoring.evaluate.project.packages import with_packages
 from evoring.evaluate.project.privacy import Privacy
 from evoring.evaluate.project.selection import Withheld
+from evoring.evaluate.project.withholding import IGNORED
 from evoring.evaluate.workers.spawn import FORK_SERVER
 from evoring.host.network.terms import differences, terms_of
 from evoring.launch.folder import RingFolder
@@ -58,7 +59,10 @@ def _kept(folder: RingFolder, run: Run, shipment: Shipment) -> Run | None:
     ours = replace(run, snapshot=(shipped := load_run(folder.shipped)).snapshot)
     unpinned = sorted(shipment.variables - shipped.project.environment.keys())
     is_alike = terms_of(ours) == terms_of(shipped) and not unpinned
-    if ignored := _ignored_now(run, shipped, shipment):
+    ignored = _ignored_now(run, shipped, shipment)
+    if bans.decide(shipped, dict.fromkeys(bans.known(shipped), "") | dict.fromkeys(ignored, IGNORED)):
+        bans.tell_the_ring(shipped, folder.contacts().http)
+    if ignored:
         if has_joiners(folder):
             raise InvalidInput(
                 f"the machines that have joined this search were sent {some_of(ignored)}, as the next would be. "
