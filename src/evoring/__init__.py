@@ -11,14 +11,14 @@ if TYPE_CHECKING:
     from evoring.optimize.api import maximize, minimize
     from evoring.optimize.outcome import SearchResult, load
     from evoring.optimize.problem import FunctionProblem
-    from evoring.optimize.space import Choice, Float, Int, List
+    from evoring.optimize.space import Array, Choice, Float, Int, List
 else:
     # Peers and evaluators import this package too, and should not pay for HTTP, TLS or numpy.
     _LAZY = {
         **dict.fromkeys(
             ["Candidate", "Infeasible", "Problem", "Pruned", "Result", "Structure"], "evoring.model.candidate"
         ),
-        **dict.fromkeys(["Choice", "Float", "Int", "List"], "evoring.optimize.space"),
+        **dict.fromkeys(["Array", "Choice", "Float", "Int", "List"], "evoring.optimize.space"),
         **dict.fromkeys(["EvoringError", "NotFound"], "evoring.model.errors"),
         "Client": "evoring.client",
         "FunctionProblem": "evoring.optimize.problem",
@@ -40,6 +40,7 @@ else:
 
 
 __all__ = [
+    "Array",
     "Candidate",
     "Choice",
     "Client",

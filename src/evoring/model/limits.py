@@ -2,6 +2,8 @@
 
 STRUCTURE_BYTES = 64 * 1024
 STRUCTURE_DEPTH = 32
+ARRAY_NUMBERS = 1_000_000  # in all the arrays of a space
+LARGE_ARRAYS = "space's weights"  # in an identity: how many numbers its results keep as their weights
 WEIGHTS_BYTES = 1024**3
 INLINE_BYTES = 256 * 1024  # larger weights become a bundle; see journal/bundle-files.md
 FILES_BYTES = 20 * 1024**3

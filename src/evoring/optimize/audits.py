@@ -22,6 +22,7 @@ from evoring.optimize import outcome
 from evoring.optimize.reports import Request
 from evoring.optimize.resuming import sameness
 from evoring.results import gathered
+from evoring.results.reevaluate import subject_of
 
 AUDITED = "audited"  # holds the number of evaluations at which other machines' results last passed
 AUDIT_S = 20.0
@@ -53,7 +54,7 @@ def _audit_the_best(folder: RingFolder, run: Run, request: Request) -> None:
     if not rows or _cost_s(rows) > AFFORDABLE_S:
         return
     best = outcome.stored(folder).best
-    difference = sameness.other_scores(run, request, [(best.structure, best.fitness)], scale=_scale(rows))
+    difference = sameness.other_scores(run, request, [(subject_of(best), best.fitness)], scale=_scale(rows))
     if difference and not sameness.uses_trial(folder, run):
         _refuse(folder, f"the best score did not come out again ({difference})", VARYING_ADVICE)
 
@@ -63,13 +64,14 @@ def _audit_joiners(
 ) -> None:
     if _cost_s(rows) > AFFORDABLE_S:
         return note("evaluations take too long to check the other machines' scores against this program's")
-    count = min(MOST_RESULTS, int(AUDIT_S * request.workers / _cost_s(rows))) // 2
+    count, scale = min(MOST_RESULTS, int(AUDIT_S * request.workers / _cost_s(rows))) // 2, _scale(rows)
+    rows = sameness.repeatable(run, rows)
     others = random.sample(rows, min(len(rows), sameness.SAMPLES if run.problem.noisy else count))
     leaders = [] if run.problem.noisy else outcome.stored(folder).top[: max(1, count)]  # noisy ones are lucky draws
-    samples = [(each.structure, each.fitness) for each in leaders] + [
+    samples = [(subject_of(each), each.fitness) for each in leaders] + [
         (row.structure, row.fitness or 0) for row in others
     ]
-    if difference := sameness.other_scores(run, request, samples, scale=_scale(rows)):
+    if difference := samples and sameness.other_scores(run, request, samples, scale=scale):
         reason = f"the machines that joined have scored otherwise than the calling program ({difference})"
         _refuse(folder, reason, _ADVICE)
     return None

@@ -202,8 +202,14 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     raw = stored(folder, whole=True)
 
     def typed(each: Scored) -> Scored:
-        return msgspec.structs.replace(each, structure=encoding.value(each.structure)) if encoding else each
+        if not encoding:
+            return each
+        kept = with_arrays.get(each.id) if encoding.large else None
+        return msgspec.structs.replace(each, structure=encoding.value(each.structure, kept.weights if kept else b""))
 
+    listed = [*raw.top, *filter(None, [raw._winner]), *raw.front, *raw.niches.values(), *raw.unchecked]
+    wanted = [(each.id, each.fitness) for each in listed if encoding and encoding.large]
+    with_arrays = {each.id: each for each in (*raw.unchecked, *gathered.candidates_in(folder, wanted)) if each}
     best = typed(loaded(raw.best))
     top = [best, *map(typed, map(without_bundle, raw.top[1:]))]
     beyond, error = [typed(without_bundle(raw._winner))] if raw._winner else [], raw.standard_error

@@ -3,10 +3,13 @@
 import math
 import os
 import pkgutil
-from collections.abc import Callable, Coroutine, Sequence
+from argparse import Namespace
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from dataclasses import is_dataclass
 from numbers import Real
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -24,6 +27,7 @@ from evoring.optimize.methods.portfolio import AXES, Portfolio
 from evoring.optimize.methods.surrogate import Array
 from evoring.optimize.methods.tradeoffs import TradeOffs, losses_of
 from evoring.optimize.space import Space
+from evoring.optimize.spaces.arrays import SINGLE, LargeArrays, Recipe, SmallArray
 from evoring.optimize.spaces.encoding import Encoding
 from evoring.optimize.spaces.mutations import Mutations
 
@@ -52,28 +56,50 @@ class FunctionProblem:
             [
                 axis.ordered and at not in lengths and not 0 < axis.levels < CONTINUOUS_LEVELS
                 for at, axis in enumerate(self._encoding.axes)
-            ]
+            ],
+            bool,
         )
         self._points: dict[str, bytes] = {}  # of recent parents, by id
         self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
         self._mutations = Mutations()
         self.is_spent = False  # an evaluation has changed the space or left a task, so this worker must be replaced
         self.identity = {"version": str(version), **self._encoding.description}
+        if self._encoding.arrays:
+            self.export = self._export_arrays
+        if self._encoding.large:
+            self.rescore = lambda candidate: self.evaluate(candidate.structure, [candidate])
 
     def use_settings(self, settings: ProblemSettings) -> None:
         self._signs, self._sign = settings.signs, settings.sign
         is_plain = not (settings.objectives or settings.niches)
-        if is_plain and self._continuous.sum() in AXES and (root := os.environ.get(TRIALS)):
+        if (
+            is_plain
+            and not self._encoding.large
+            and self._continuous.sum() in AXES
+            and (root := os.environ.get(TRIALS))
+        ):
             # A later call of `minimize` takes the folder of the trials as the sign that the function uses them.
             home = Path(root).parent if settings.is_a_call else Path(root)
             self._blackboard = Blackboard(home / f"portfolio-{structure_id([os.uname(), self.identity]).hex()}")
 
     @np.errstate(all="ignore")  # the caller may have made an underflow an error
     def random(self, rng: Random) -> Structure:
-        return self._encoding.decode(self._from_rungs(rng) or [rng.random() for _ in self._encoding.axes])
+        if large := self._encoding.large:
+            large.recipe = Recipe("", rng.getrandbits(62) + 1)
+        return self._encoding.decode(self._from_rungs(rng) or self._random_point(rng))
+
+    def _random_point(self, rng: Random) -> list[float]:
+        point = [rng.random() for _ in self._encoding.axes]
+        for each in self._encoding.arrays:
+            if isinstance(each, SmallArray) and not each.is_uniform:
+                step = each.scale * np.random.default_rng(rng.getrandbits(64)).standard_normal(each.size)
+                point[each.axes] = each.to_unit(each.start + step).tolist()
+        return point
 
     @np.errstate(all="ignore")
     def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
+        if large := self._encoding.large:
+            return self._mutant(large, parents[0], rng)
         if point := self._from_rungs(rng):
             return self._encoding.decode(point)
         members = parents[2:] or parents  # the best first
@@ -96,7 +122,47 @@ class FunctionProblem:
             return structure
         return self._encoding.decode(operator(points, losses, generator).tolist())
 
+    def _mutant(self, large: LargeArrays, parent: Candidate, rng: Random) -> Structure:
+        """No model learns so many numbers. Now and then, another parameter changes too."""
+        point = [rng.random() if math.isnan(each) else each for each in self._encoding.encode(parent.structure)]
+        if point and rng.random() < 0.5:
+            at = rng.randrange(len(point))
+            point[at] = min(max(rng.gauss(point[at], 10 ** rng.uniform(-2, 0)), 0), 1)
+        large.recipe = Recipe(parent.id, rng.getrandbits(62) + 1)
+        return self._encoding.decode(point)
+
+    def _with_large_arrays(self, large: LargeArrays, structure: Structure, parents: Sequence[Candidate]) -> Result:
+        with large.holding(weights := self._weights_of(large, structure, parents)):
+            result = self._call(structure)
+        if result.files is not None or len(result.weights):
+            raise InvalidInput(
+                "the weights of a result are the space's large arrays, so the function can add no others"
+            )
+        return replace(result, weights=weights)
+
+    def _weights_of(self, large: LargeArrays, structure: Structure, parents: Sequence[Candidate]) -> bytes:
+        """A parent with this very structure is its own earlier result."""
+        self._encoding.encode(structure)
+        if not (recipe := large.recipe).parent:
+            return large.stepped(large.start, recipe.number)
+        for parent in parents:
+            if parent.id == recipe.parent:
+                return large.stepped(np.frombuffer(parent.weights, SINGLE), recipe.number, is_a_mutation=True)
+            if parent.structure == structure and parent.weights:
+                return parent.weights
+        raise InvalidInput(f"its arrays are computed from those of {recipe.parent}, which it was not given")
+
+    def _export_arrays(self, candidate: Candidate, folder: Path) -> None:
+        """Each under its path in the space."""
+        found = dict(_arrays_in(self._encoding.value(candidate.structure, candidate.weights), ""))
+        if "" in found:
+            np.save(folder / "array.npy", found[""])
+        else:
+            np.savez(folder / "arrays.npz", **{name.removeprefix("."): each for name, each in found.items()})
+
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
+        if large := self._encoding.large:
+            return self._with_large_arrays(large, structure, parents)
         result = None
         try:
             return (result := self._call(structure))
@@ -139,7 +205,7 @@ class FunctionProblem:
 
     def _from_rungs(self, rng: Random) -> list[float] | None:
         """Most evaluations of a search that prunes reach no island, and only the rungs know of them."""
-        rungs = trial.rungs()
+        rungs = None if self._encoding.large else trial.rungs()
         if rungs is None or rng.random() >= MODEL_SHARE or len(standings := rungs.standings()) < LEAST_STANDINGS:
             return None
         points = np.array([self._encoding.encode(structure) for _, structure in standings])
@@ -162,6 +228,16 @@ def result_of(outcome: Any, spend: Callable[[], None] = lambda: None) -> Result:
     result = outcome if isinstance(outcome, Result) else Result(outcome)
     fitness: Any = result.fitness
     return replace(result, fitness=fitness.item()) if getattr(fitness, "ndim", None) == 0 else result
+
+
+def _arrays_in(value: Any, name: str) -> Iterator[tuple[str, Any]]:
+    if isinstance(value, np.ndarray):
+        yield name, value
+    elif isinstance(value, dict | list | tuple):
+        for key, each in value.items() if isinstance(value, dict) else enumerate(value):
+            yield from _arrays_in(each, f"{name}.{key}")
+    elif is_dataclass(value) or isinstance(value, Namespace | SimpleNamespace):
+        yield from _arrays_in(getattr(value, "__dict__", {}), name)
 
 
 def _named(value: object) -> Space:

@@ -2,17 +2,20 @@
 
 import math
 import numbers
+import reprlib
 from collections.abc import Iterable, Mapping
 from typing import Any, TypeAlias
 
 import msgspec
 
+from evoring.model import limits
 from evoring.model.errors import InvalidInput
 
 Space: TypeAlias = Any
 
 MAX_PARAMETERS = 2500  # so many floats still fit in a structure
 _EXACT_INTEGERS = 2**53
+_LARGEST = 1e30  # in an array's settings, which must fit float32
 
 
 class Float(msgspec.Struct, frozen=True):
@@ -73,6 +76,59 @@ class List(msgspec.Struct, frozen=True):
             raise InvalidInput(f"{self}: the lengths must be integers with 0 <= min_length <= max_length")
         if self.max_length > MAX_PARAMETERS:
             raise InvalidInput(f"{self}: a space has at most {MAX_PARAMETERS:,} parameters")
+
+
+class Array(msgspec.Struct, frozen=True, eq=False):
+    """A numpy array of floats. Each further argument is a number, or an array that broadcasts to `shape`.
+
+    The search begins around `start`, by default 0 or the middle of the bounds, and first looks about `scale` away.
+    """
+
+    shape: Any
+    low: Any = None
+    high: Any = None
+    start: Any = None
+    scale: Any = None
+
+    def __post_init__(self) -> None:
+        shape = tuple(self.shape) if isinstance(self.shape, tuple | list) else (self.shape,)
+        if not 0 < len(shape) <= 32 or not all(isinstance(side, numbers.Integral) and int(side) > 0 for side in shape):
+            raise InvalidInput(f"an Array's shape is one or more integers above zero, not {reprlib.repr(self.shape)}")
+        msgspec.structs.force_setattr(self, "shape", tuple(map(int, shape)))
+        if self.size > limits.ARRAY_NUMBERS:
+            raise InvalidInput(f"an Array of {self.size:,} numbers is over the limit of {limits.ARRAY_NUMBERS:,}")
+        _check_settings(self)
+
+    @property
+    def size(self) -> int:
+        return int(math.prod(self.shape))
+
+
+def _check_settings(array: Array) -> None:
+    """Each becomes a float, or a copy that has the whole shape."""
+    import numpy as np  # the caller of `minimize` may not have imported it
+
+    def checked(name: str, unset: float) -> Any:
+        if (given := getattr(array, name)) is None:
+            return unset
+        try:
+            whole = np.broadcast_to(np.asarray(given).astype(float, casting="same_kind"), array.shape)
+        except (TypeError, ValueError):
+            raise InvalidInput(f"an Array's {name} must be a number, or numbers that fit {array.shape}") from None
+        if not np.all((np.abs(whole) <= _LARGEST) | (whole == unset)):
+            raise InvalidInput(f"an Array's {name} must be finite, and within {_LARGEST:g} of zero")
+        is_one = bool((whole == whole.flat[0]).all())
+        kept = (None if math.isinf(whole.flat[0]) else float(whole.flat[0])) if is_one else whole.copy()
+        msgspec.structs.force_setattr(array, name, kept)
+        return whole
+
+    low, high, start = checked("low", -math.inf), checked("high", math.inf), checked("start", math.nan)
+    if np.any(low > high):
+        raise InvalidInput("an Array's low is above its high")
+    if np.any((start < low) | (start > high)):
+        raise InvalidInput("an Array's start must lie within its bounds")
+    if np.any(checked("scale", 1.0) < 1 / _LARGEST):
+        raise InvalidInput("an Array's scale must be above zero")
 
 
 def _check_range(space: Float | Int, kind: type, kind_name: str) -> None:

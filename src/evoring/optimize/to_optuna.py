@@ -16,6 +16,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings
 from evoring.optimize.space import Int
+from evoring.optimize.spaces.arrays import SmallArray
 from evoring.optimize.spaces.encoding import Encoding
 from evoring.optimize.spaces.parts import Items, Number, OneOf, Part, Stepped, Table
 
@@ -76,6 +77,9 @@ class _Space:
         match part:
             case Number() | Stepped():
                 yield name, type(part.space.low)(structure), _distribution(part)
+            case SmallArray():
+                for (cell, value), *ends in zip(part.cells(structure, name), part.low, part.high, strict=True):
+                    yield cell, value, FloatDistribution(*(min(max(float(end), -1e300), 1e300) for end in ends))
             case OneOf():
                 if part not in self._choices:
                     self._choices[part] = CategoricalDistribution(_labels(part.options))

@@ -30,11 +30,13 @@ from evoring.evaluate.workers.devices import environment_of, within_gpus
 from evoring.evaluate.workers.pool import WorkerPool
 from evoring.evaluate.workers.probe import check_identity
 from evoring.host.resources import allowed_cores
+from evoring.model import limits
 from evoring.model.candidate import Candidate, Result, Structure, canonical
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.halving import field_for, measure, successive_halving
 from evoring.model.record import Record, Traits, seal
+from evoring.model.rows import Evaluation
 from evoring.model.search import Run
 from evoring.model.winner import inherits
 from evoring.peer.orders import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output, Parents
@@ -63,7 +65,7 @@ def reevaluate(
     """
     measuring = int(budget * MEASURING_SHARE) if budget * MEASURING_SHARE >= 2 else 0
     leaders = leaders[: min(run.archive.size, field_for(budget - measuring))]
-    _check(leaders)
+    _check(run, leaders)
     require_hashes(run)
     sign, errors = run.problem.sign, list[str]()
     workers = min(workers or max(1, allowed_cores() // run.problem.threads), budget)
@@ -77,7 +79,7 @@ def reevaluate(
 
         def sample(indices: list[int]) -> list[float | None]:
             report(f"{len(indices):,} evaluations of the best {len(set(indices)):,}")
-            outputs = evaluate([(bytes.fromhex(leaders[index].id), leaders[index].structure) for index in indices])
+            outputs = evaluate([(bytes.fromhex(leaders[index].id), subject_of(leaders[index])) for index in indices])
             return list(map(score, outputs))
 
         arms = [arm for arm in successive_halving(len(leaders), budget - measuring, sample) if arm.scores]
@@ -104,11 +106,20 @@ def reevaluate(
     ]
 
 
-def _check(leaders: Sequence[Candidate]) -> None:
+def subject_of(result: Candidate | Evaluation) -> Structure:
+    """What an `Evaluator` needs to repeat it. One that inherits is itself scored again, by its weights."""
+    return result if isinstance(result, Candidate) and _inherits(result) else result.structure
+
+
+def has_a_subject(result: Candidate | Evaluation) -> bool:
+    return not _inherits(result) or (isinstance(result, Candidate) and bool(copies_of(result) or result.weights))
+
+
+def _check(run: Run, leaders: Sequence[Candidate]) -> None:
     if not leaders:
         raise NotFound("the archive is empty, so there is nothing to evaluate again")
     for each in leaders:
-        if _inherits(each):
+        if _inherits(each) and limits.LARGE_ARRAYS not in run.identity:
             raise InvalidInput(f"{each.id} inherits from a parent, so its evaluation cannot be repeated without it")
 
 
@@ -125,7 +136,10 @@ def evaluators(
             runner.run(_refuse_another_fitness(run, pool.first_worker, leader, disks, spool))
 
         def evaluate(structures: Sequence[tuple[bytes, Structure]]) -> list[Output]:
-            jobs = [Evaluate.one(next(numbers), id, msgspec.json.encode(structure)) for id, structure in structures]
+            whole = {id: each for id, each in structures if isinstance(each, Candidate)}
+            own = {id: (_sealed(each, spool),) for id, each in whole.items()}
+            plain = ((id, msgspec.json.encode(each.structure if id in own else each)) for id, each in structures)
+            jobs = [Evaluate.one(next(numbers), id, structure, own.get(id, ())) for id, structure in plain]
             return runner.run(_evaluate(pool, jobs, spool))
 
         yield evaluate
@@ -180,8 +194,8 @@ def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> dict[str, 
         return runner.run(pool.first_worker.hash(Hash())).packages
 
 
-def _inherits(candidate: Candidate) -> bool:
-    return inherits(canonical(candidate.structure), candidate.parents)
+def _inherits(candidate: Candidate | Evaluation) -> bool:
+    return bool(candidate.parents) and inherits(canonical(candidate.structure), candidate.parents)
 
 
 def _sealed(each: Candidate, spool: Path) -> Record:
@@ -232,7 +246,7 @@ async def _evaluate(pool: WorkerPool, jobs: list[Evaluate], spool: Path) -> list
         for each in await pool.outputs():
             if isinstance(each, Evaluated):
                 if bundle := each.record.bundle:
-                    path_of(spool / BUNDLES, bundle.name, DRAFT).unlink()
+                    path_of(spool / BUNDLES, bundle.name, DRAFT).unlink(missing_ok=True)
                 bare = seal(each.record.id, b"null", (), Result(each.record.fitness), traits=each.record.traits)
                 each = replace(each, kept={0: bare})
             if each.job != COMPLAINT:

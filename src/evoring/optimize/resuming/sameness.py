@@ -27,6 +27,7 @@ from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.host.folder import FUNCTION, TRIALS
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import has_joiners
+from evoring.model import limits
 from evoring.model.candidate import Candidate, Structure, structure_id
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.record import Record, Traits
@@ -40,7 +41,7 @@ from evoring.optimize.resuming.prints import Comparison
 from evoring.optimize.spaces.encoding import types_in
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
-from evoring.results.reevaluate import Evaluator, evaluators
+from evoring.results.reevaluate import Evaluator, evaluators, has_a_subject, subject_of
 
 SAMPLES = 4
 NOISY_REPEATS = (3, 12)  # the second only for a sample that the first leaves in doubt
@@ -75,7 +76,7 @@ def _difference_in_some(folder: RingFolder, run: Run, request: Request, note: Ca
             note("the code and the files that it is seen to use are the same. Evaluating old results takes too long")
             return None
         note("evaluating some old results again, to see that the function is the same")
-    rows = _rows(folder, run)
+    rows = repeatable(run, _rows(folder, run))
     flagged = baseline_of(run, folder.all_data()).flagged  # their scores are not the function's
     samples, traits = _samples(folder, run, [row for row in rows if not any(each.has(row) for each in flagged)])
     if not samples:
@@ -104,6 +105,7 @@ def _difference_in_any(
     results = {row.id: row for row in rows if row.fitness is not None} | results
     costs = [row.cost_s for row in rows if row.fitness is not None] or [run.problem.timeout_s]
     is_a_share = len(rows) == ROWS_READ or (has_joiners(folder) and not gathered.is_whole(folder))
+    is_a_share |= limits.LARGE_ARRAYS in run.identity  # most results have kept no arrays
     if is_a_share or (results and not can_repeat(run, request, len(results) * sum(costs) / len(costs))):
         may_sample = run.problem.noisy and not outcome.saved_function(folder).listings  # or its outputs raise doubts
         if may_sample and (found := _difference_in_some(folder, run, request, note)):
@@ -203,6 +205,11 @@ def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:
     return []
 
 
+def repeatable(run: Run, rows: list[Evaluation]) -> list[Evaluation]:
+    """The history has no large arrays."""
+    return list(filter(has_a_subject, rows)) if limits.LARGE_ARRAYS in run.identity else rows
+
+
 def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> tuple[list[Sample], list[Traits]]:
     """The best and random others. A noisy best is a lucky draw, which would not be repeated."""
     scored: list[tuple[Candidate | Evaluation, float]] = [(row, row.fitness) for row in rows if row.fitness is not None]
@@ -213,7 +220,7 @@ def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> tuple[list
             best = outcome.stored(folder).best
             scored[:1] = [(best, best.fitness)]
     traits = [Traits(each.objectives, each.niche, each.violation) for each, _ in scored]
-    return [(each.structure, fitness) for each, fitness in scored], traits
+    return [(subject_of(each), fitness) for each, fitness in scored], traits
 
 
 def _has_ended(folder: RingFolder, request: Request) -> bool:
@@ -315,7 +322,8 @@ def _draws(again: Evaluator, samples: Iterable[Sample], repeats: int) -> list[li
 
 def _results(again: Evaluator, samples: Iterable[Sample], repeats: int) -> list[list[Record]]:
     """Of each sample; none if it is infeasible. A failure is tried once more, and then nothing can be told."""
-    structures = [(structure_id(structure), structure) for structure, _ in samples for _ in range(repeats)]
+    named = [(structure_id(each.structure if isinstance(each, Candidate) else each), each) for each, _ in samples]
+    structures = [each for each in named for _ in range(repeats)]
     outputs = again(structures)
     for at, output in enumerate(outputs):
         if _is_failure(output):

@@ -74,6 +74,8 @@ def earlier_search(
     if not (outline := (known := outcome.saved_function(folder)).outline):
         raise InvalidInput(f"start_from: {dir} holds no search by minimize or maximize of this version; resume it once")
     run, old_encoding = folder.load_run(), Encoding(space_of(outline))
+    if encoding.large or old_encoding.large:
+        raise InvalidInput("start_from takes no large arrays; give each Array the best of evoring.load(dir) as `start`")
     if has_joiners(folder) and not gathered.is_whole(folder):
         warnings.warn(f"start_from: {dir} {_ONLY_A_SHARE}", stacklevel=5)
     (results, cost_s), sign, founders = _results_in(folder), search.problem.sign, search.islands.founders

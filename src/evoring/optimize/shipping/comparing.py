@@ -26,7 +26,7 @@ from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings
 from evoring.optimize import outcome
 from evoring.optimize.resuming.reads import as_left
-from evoring.optimize.resuming.sameness import ROWS_READ, could_draw
+from evoring.optimize.resuming.sameness import ROWS_READ, could_draw, repeatable
 from evoring.results import gathered
 
 COMPARED = "compared"  # holds the number of evaluations at which the sample last passed
@@ -53,7 +53,7 @@ def compare(
     if rows and statistics.fmean(row.cost_s for row in rows) > AFFORDABLE_S:
         return note("evaluations take too long to check their scores in this program, which has other threads")
     began = time.monotonic()
-    for count, row in enumerate(_sample(rows, run.problem)):
+    for count, row in enumerate(_sample(repeatable(run, rows), run.problem)):
         if count >= ALWAYS and time.monotonic() - began > COMPARE_S:
             break
         if found := _difference(row, run.problem, here, in_a_fork):

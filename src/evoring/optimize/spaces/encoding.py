@@ -1,7 +1,7 @@
 """Maps the structures of a space to points of the unit cube and back, and to the values that the function gets.
 
 Every parameter that a structure could have owns one axis: each option of a choice has its own, and so has each place of
-a list. An axis that a structure does not use is NaN.
+a list. An axis that a structure does not use is NaN. Only large arrays have no axes; see `arrays`.
 """
 
 import dataclasses
@@ -11,17 +11,27 @@ from argparse import Namespace
 from collections.abc import Iterator, Mapping, Sequence
 from decimal import Decimal
 from types import SimpleNamespace
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from evoring.model import limits
 from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
-from evoring.optimize.space import MAX_PARAMETERS, Choice, Float, Int, List, Space
+from evoring.optimize.space import MAX_PARAMETERS, Array, Choice, Float, Int, List, Space
 from evoring.optimize.spaces import constants
 from evoring.optimize.spaces.constants import Constant
 from evoring.optimize.spaces.mutations import parameter_within
 from evoring.optimize.spaces.namesakes import OPTION, Option, tell_apart
 from evoring.optimize.spaces.parts import CLASS, DECIMALS, Fixed, Instance, Items, Number, OneOf, Part, Stepped, Table
+
+if TYPE_CHECKING:
+    from evoring.optimize.spaces.arrays import ArrayPart, LargeArrays
+
+SMALL_ARRAYS = 1000  # numbers, in all the arrays that every structure has
+_ADVICE = f". An evoring.Array may have {limits.ARRAY_NUMBERS:,}"
+
+
+class _NotSmall(Exception):
+    pass
 
 
 class Condition(NamedTuple):
@@ -40,7 +50,20 @@ class Axis(NamedTuple):
 
 class Encoding:
     def __init__(self, space: Space) -> None:
+        self.large: LargeArrays | None = None
+        try:
+            self._build(space)
+        except _NotSmall:
+            from evoring.optimize.spaces import arrays
+
+            self.large = arrays.LargeArrays()
+            self._build(space)
+            self.description[limits.LARGE_ARRAYS] = str(self.large.size)
+
+    def _build(self, space: Space) -> None:
         self.axes: list[Axis] = []
+        self.arrays: list[ArrayPart] = []
+        self._numbers = 0  # in the arrays that every structure has
         self.description: dict[str, str] = {}  # of each part, by its path
         self.objects: dict[str, object] = {}  # the constants that the description only names
         self._tables: list[Table] = []  # that can do without their keys
@@ -49,7 +72,7 @@ class Encoding:
         self.root = self._compile(space, "space", None)
         fixed = (part.object for _, part in self._parts if isinstance(part, Fixed))
         self._mutable = {id(each) for each in fixed if not constants.is_stateless(each)}
-        if not self.axes:
+        if not (self.axes or self.large):
             raise InvalidInput("the space has nothing to search; put a Float, an Int, a Choice or a List in it")
         if self.root.most_bytes() > limits.STRUCTURE_BYTES:
             for table in self._tables:
@@ -66,9 +89,18 @@ class Encoding:
     def decode(self, point: Sequence[float]) -> Structure:
         return self.root.decode(point)
 
-    def value(self, structure: Structure) -> Any:
-        """Converts a structure to the function's argument, with the types that the space was written with."""
-        return self.root.value(structure)
+    def value(self, structure: Structure, weights: bytes = b"") -> Any:
+        """Converts a structure to the function's argument, with the types that the space was written with.
+
+        Large arrays come from the weights of its result, unless it has no parent.
+        """
+        if not (large := self.large):
+            return self.root.value(structure)
+        if not (weights := weights or large.weights):
+            self.encode(structure)
+            weights = b"" if large.recipe.parent else large.stepped(large.start, large.recipe.number)
+        with large.holding(weights):
+            return self.root.value(structure)
 
     def mutable_objects(self, structure: Structure) -> list[object]:
         """The constants in `value(structure)` that the function could change."""
@@ -90,7 +122,10 @@ class Encoding:
         return self.root.outline()
 
     def words(self) -> list[str]:
-        return re.findall(r"[^\W\d]\w*", repr(self.outline()))
+        outline = repr(self.outline())
+        for array in self.arrays:  # their numbers are no words
+            outline = outline.replace(repr(array.outline()), "")
+        return re.findall(r"[^\W\d]\w*", outline)
 
     def keys(self) -> set[Any]:
         """Of all its dicts."""
@@ -117,6 +152,10 @@ class Encoding:
                 plain = kind(ends[0], ends[1], bool(space.log), step)
                 self.description[path] = repr(plain).replace(", step=None", "")
                 return self._stepped(plain, path, used_if) if step else self._number(plain, path, True, used_if)
+            case Array():
+                self.arrays.append(array := self._array(space, path, used_if))
+                self.description[path] = array.description()
+                return array
             case Choice():
                 return self._choice(list(space.options), path, used_if)
             case List(item, shortest, longest):
@@ -139,6 +178,22 @@ class Encoding:
         if not constants.is_stateless(space) and (parameter := parameter_within(space, self._space)):
             return self._instance(space, parameter, path, used_if)
         return self._fixed(space if isinstance(space, Constant) else constants.labelled(space), path)
+
+    def _array(self, space: Array, path: str, used_if: Condition | None) -> "ArrayPart":
+        from evoring.optimize.spaces import arrays  # other spaces need no numpy in the caller
+
+        self._numbers += 0 if used_if else space.size
+        if self._numbers > limits.ARRAY_NUMBERS:
+            raise InvalidInput(f"the space's arrays have more than the limit of {limits.ARRAY_NUMBERS:,} numbers")
+        if self.large and not used_if:
+            return arrays.LargeArray(space, self.large, path)
+        if self._numbers > SMALL_ARRAYS and not self.large:
+            raise _NotSmall
+        if len(self.axes) + space.size > MAX_PARAMETERS:
+            where = ". Only an Array outside any Choice or List may be larger" * bool(used_if)
+            raise InvalidInput(f"the space has more than {MAX_PARAMETERS:,} parameters, counting every option{where}")
+        self.axes += [Axis(0, True, used_if)] * space.size
+        return arrays.SmallArray(space, len(self.axes) - space.size, path)
 
     def _instance(self, template: Any, parameter: Space, path: str, used_if: Condition | None) -> Instance:
         if dataclasses.is_dataclass(template):
@@ -195,7 +250,7 @@ class Encoding:
 
     def _number(self, space: Float | Int, path: str, ordered: bool, used_if: Condition | None) -> Number:
         if len(self.axes) == MAX_PARAMETERS:
-            raise InvalidInput(f"the space has more than {MAX_PARAMETERS:,} parameters, counting every option")
+            raise InvalidInput(f"the space has more than {MAX_PARAMETERS:,} parameters, counting every option{_ADVICE}")
         levels = space.high - space.low + 1 if isinstance(space, Int) and not space.log else 0
         self.axes.append(Axis(levels, ordered, used_if))
         return Number(space, len(self.axes) - 1, path)
@@ -206,6 +261,10 @@ def space_of(outline: Any) -> Space:
     match kind:
         case "Float" | "Int":
             return (Float if kind == "Float" else Int)(*parts)
+        case "Array":
+            from evoring.optimize.spaces import arrays
+
+            return arrays.array_of(*parts)
         case "Choice":
             return Choice(map(space_of, parts))
         case "List":

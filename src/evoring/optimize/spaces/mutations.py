@@ -22,7 +22,7 @@ from typing import Any
 
 from evoring.evaluate.checks.stateless import hides_a_state
 from evoring.optimize.resuming.digests import is_opaque
-from evoring.optimize.space import Choice, Float, Int, List, Space
+from evoring.optimize.space import Array, Choice, Float, Int, List, Space
 
 SMALL_BYTES = 4 * mmap.PAGESIZE  # a buffer of at most this size is always read
 _PRESENT, _SHARED_MEMORY, _EXCLUSIVE = 1 << 63, 1 << 61, 1 << 56  # bits of /proc/self/pagemap
@@ -103,14 +103,14 @@ class Mutations:
 
 
 def parameter_within(value: object, whole: Space) -> Space | None:
-    """A `Float`, `Int`, `Choice` or `List` that this value holds, other than by a reference to the whole space."""
+    """A `Float` or its like that this value holds, other than by a reference to the whole space."""
     found: list[Space] = []
 
     class Finder(_Describer):
         def persistent_id(self, part: Any) -> int | None:
             if part is not value and (part is whole or isinstance(part, MethodType)):
                 return 0
-            if isinstance(part, Float | Int | Choice | List):
+            if isinstance(part, Float | Int | Choice | List | Array):
                 found.append(part)
             return 0 if found else None
 

@@ -73,7 +73,7 @@ class Number(Part):
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
         space, value = self.space, structure
         if type(value) not in (int, float) or not space.low <= value <= space.high or (self._whole and value % 1):
-            raise _outside(value, self.path, f"in {space}")
+            raise outside(value, self.path, f"in {space}")
         point[self._axis] = ((math.log(value) if space.log else value) - self._start) / (self._width or 1.0)
 
     def decode(self, point: Sequence[float]) -> Structure:
@@ -106,7 +106,7 @@ class Stepped(Part):
             steps = round(DECIMALS.divide(DECIMALS.subtract(Decimal.from_float(structure), self.low), self.step))
             if self.at(steps) == structure:
                 return self.index.encode(steps, point)
-        raise _outside(structure, self.index.path, f"in {self.space}")
+        raise outside(structure, self.index.path, f"in {self.space}")
 
     def decode(self, point: Sequence[float]) -> Structure:
         return self.at(self.index.decode(point))
@@ -135,7 +135,7 @@ class Fixed(Part):
 
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
         if canonical(structure) != self.json:
-            raise _outside(structure, self.path, repr(self._constant.label))
+            raise outside(structure, self.path, repr(self._constant.label))
 
     def decode(self, point: Sequence[float]) -> Structure:
         return self._constant.label
@@ -153,7 +153,7 @@ class Fixed(Part):
         """A folder restores an object as its label."""
         label = constants.labelled(value).label
         if canonical(label) not in (self.json, canonical(constants.labelled(self._constant.value).label)):
-            raise _outside(value, self.path, repr(self._constant.label))
+            raise outside(value, self.path, repr(self._constant.label))
         return self._constant.label
 
     def constants(self, structure: Structure) -> Iterator[Any]:
@@ -201,7 +201,7 @@ class OneOf(Part):
                     option.encode(structure := option.structure(value, filling), {})
                     found.append(structure)
         if not found:
-            raise _outside(value, self._index.path, "one of the options")
+            raise outside(value, self._index.path, "one of the options")
         return max(found, key=lambda each: _likeness(self.value(each), value))
 
     def cells(self, structure: Structure, name: str) -> Cells:
@@ -219,7 +219,7 @@ class OneOf(Part):
             except InvalidInput:
                 continue
             return at
-        raise _outside(structure, self._index.path, "one of the options")
+        raise outside(structure, self._index.path, "one of the options")
 
 
 @dataclass
@@ -231,7 +231,7 @@ class Items(Part):
 
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
         if not isinstance(structure, list) or not (self.length or len(structure) == len(self.items)):
-            raise _outside(structure, self.path, "a list" if self.length else f"a list of {len(self.items)}")
+            raise outside(structure, self.path, "a list" if self.length else f"a list of {len(self.items)}")
         if self.length:
             self.length.encode(len(structure), point)
         for item, each in zip(self.items, structure, strict=False):
@@ -257,7 +257,7 @@ class Items(Part):
     def structure(self, value: Any, spare: Spare) -> Structure:
         is_list = isinstance(value, list | tuple) or getattr(value, "ndim", 0) > 0
         if not is_list or len(value) > len(self.items):
-            raise _outside(value, self.path, f"a list of at most {len(self.items)}")
+            raise outside(value, self.path, f"a list of at most {len(self.items)}")
         items = [item.structure(each, spare) for item, each in zip(self.items, value, strict=False)]
         return items + [item.decode(spare) for item in self.items[len(items) :]] if spare and not self.length else items
 
@@ -307,7 +307,7 @@ class Table(Part):
     def structure(self, value: Any, spare: Spare) -> Structure:
         given = value.given if isinstance(value, WithDefaults) else value
         if not isinstance(value, Mapping) or not (spare or set(given) <= set(self.keys) <= set(value)):
-            raise _outside(value, self.path, f"a dict with the keys {reprlib.repr(self.keys)}")
+            raise outside(value, self.path, f"a dict with the keys {reprlib.repr(self.keys)}")
         named = {
             name: field.structure(value[key], spare) if key in value else field.decode(spare or ())
             for key, (name, field) in zip(self.keys, self.fields.items(), strict=True)
@@ -331,7 +331,7 @@ class Table(Part):
             return structure
         if not self.is_keyed and isinstance(structure, list) and len(structure) == len(self.fields):
             return dict(zip(sorted(self.fields), structure, strict=True))
-        raise _outside(structure, self.path, f"a dict with the keys {reprlib.repr(list(self.fields))}")
+        raise outside(structure, self.path, f"a dict with the keys {reprlib.repr(list(self.fields))}")
 
 
 @dataclass
@@ -367,5 +367,5 @@ def _most_bytes(space: Float | Int) -> int:
     return digits if isinstance(space, Int) else max(digits, FLOAT_BYTES)
 
 
-def _outside(structure: Structure, path: str, expected: str) -> InvalidInput:
+def outside(structure: Structure, path: str, expected: str) -> InvalidInput:
     return InvalidInput(f"{path} must be {expected}, not {reprlib.repr(structure)}")
