@@ -78,5 +78,17 @@ These held: an ordinary user with a joined machine that lacks the project, a kil
 These remain:
 
 - A problem that fills in its template in place gets a plain loop's wrong scores, if `init` does not see that in the project. An edit that is right each time, such as `s/^x=.*/x=5/`, makes the same events.
-- A problem whose first program starts after `init`'s trial stays in the project. That is a choice and no limit of design: it could be held then, as `minimize` is, at the price of stopping a run that has begun.
 - Each start leaves a folder for each evaluator that has written. A short run and an export with a scratch file of 20 MB left 96 MB.
+
+## A first program that starts after `init`
+
+Such a run went on in the project, with the weak watch that nobody had chosen.
+
+| Option | Result |
+|---|---|
+| Move it into copies then | The last row above: 54 of 109 scores changed, and no repeat can show that |
+| Isolate every noisy run | It breaks the documented programs of the first table, for problems that need no copy |
+| Discard only the evaluations that start one | A structure that needs the program would be put off for ever, in silence |
+| **Hold the machine until the user chooses** | Chosen. Every score so far was made without a program, so all stand |
+
+`isolated` therefore has a third state, unset. The listener that `init` uses leaves a mark, which also holds each later worker's load. A run of 0.5.0 had no such setting, and goes on as before. A program that only native code starts is seen by neither.

@@ -69,7 +69,11 @@ Alone in a loop, the watch's beginning and end of an empty call went from 54 to 
 
 A second model spoilt a data file for moments beside 24 noisy runs. They read it through Python, `ctypes`, numpy or `cat`, with and without fanotify, and some shared the folder with a second run. With inotify, no score of about 31,000 was wrong. Without it, seven of eight runs had 1 to 10 wrong ones of about 800. One lasting edit gave 0.5.0 115 wrong scores of 420.
 
-Only times are left then, and a file that changes during a call may be the problem's own. Such a suspect counted as unread, even after the repeat had not written it. Now only a file that is confirmed as the problem's does, and one that Python has read is known as an input. Two edits of what only native code reads still confirm it, which is [a known issue](../docs/known-issues.md).
+Only times are left then, and a file that changes during a call may be the problem's own. Such a suspect counted as unread, even after the repeat had not written it. Now only a file that is confirmed as the problem's does, and one that Python has read is known as an input.
+
+Two edits of what only native code read still confirmed it. With inotify, a file that evaluations have read is an input, and no later write makes it the problem's. Without, no read is seen, so nothing became one. Now any evaluation that has counted may have read every file. A change that only times show confirms a file only before the first has.
+
+We first let such a change confirm nothing at all. That held two sound problems of the tests, whose programs rewrite a scratch file that was left in the snapshot. The price now is smaller: without inotify, a problem that first rewrites such a file in a later evaluation is held, and is told both remedies.
 
 ## Three failures that had not been traced
 

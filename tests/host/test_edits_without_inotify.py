@@ -20,8 +20,10 @@ async def test_an_edit_during_an_evaluation_is_in_no_score(home, monkeypatch, re
         assert await outcome(pool, read) == 1
 
 
+@pytest.mark.parametrize("read", ["open('a').read()", "shell('cat [a]')", NATIVE])
 @on_uvloop
-async def test_two_edits_do_not_make_data_that_python_reads_the_problems_own(home, monkeypatch):
+async def test_two_edits_do_not_make_data_the_problems_own(home, monkeypatch, read):
     with a_blind_pool(home, monkeypatch) as pool:
-        assert await outcome(pool, read := "open('a').read()") == 1
-        assert is_held_for("a", await edited_during(pool, home, read, "sed -i s/1/2/ a", "sed -i s/2/3/ a"))
+        assert await outcome(pool, read) == 1
+        found = await edited_during(pool, home, read, "sed -i s/1/2/ a", "sed -i s/2/3/ a")
+        assert is_held_for("a", found) and "max_user_instances" in found

@@ -1,48 +1,9 @@
-"""Noisy problems that start programs, write scratch files, or draw something once in each evaluator."""
+"""Noisy problems that write scratch files, or draw something once in each evaluator."""
 
 from evoring.evaluate.isolation.leftovers import LEFT
 from tests.known_issues.verdict import demand, known
+from tests.ring.fixtures.noisy_project import ALONE, search_in
 from tests.ring.harness import evoring, until
-
-PROBLEM = """\
-import itertools, os, random
-from pathlib import Path
-from evoring import Result
-
-class Noisy:
-    def __init__(self):
-        self.calls, self.split = itertools.count(), random.SystemRandom().gauss(0, 1000)
-
-    def random(self, rng):
-        return rng.random()
-
-    def breed(self, parents, rng):
-        return self.random(rng)
-
-    def evaluate(self, structure, parents):
-        fitness = structure + random.SystemRandom().gauss(0, 0.01)
-        WORK
-        return Result(fitness)
-"""
-ALONE = "--peers", 1, "--evaluators", 1
-
-
-def search_in(project, work, evaluations, keys=""):
-    project.mkdir(exist_ok=True)
-    (project / "noisy.py").write_text(PROBLEM.replace("WORK", work))
-    search = f'[problem]\nfactory = "noisy:Noisy"\nnoisy = true\n{keys}\n[stop]\nevaluations = {evaluations}\n'
-    (project / "search.toml").write_text(search)
-    return project / "search.toml"
-
-
-@known("only the trial of `init` decides whether a run is isolated")
-def test_a_noisy_run_whose_first_program_starts_late_is_isolated_or_held(tmp_path, launch):
-    project, where = tmp_path / "project", tmp_path / "where"
-    search = search_in(project, f'next(self.calls) == 150 and os.system("pwd -P > {where}")', 190)
-    process = (run := launch("run", search, *ALONE, dir=tmp_path / "ring")).process
-    until(lambda: process.poll() is not None, "the end")
-    assert where.exists(), run.output
-    demand(process.returncode or where.read_text().strip() != str(project.resolve()), "it went on in the project")
 
 
 @known("the baseline has the draws of one evaluator, so what differs between evaluators looks like a shift")

@@ -53,12 +53,14 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
 def new_run(search: Search, peers: int | None, old: Run | None = None, file: Path | None = None) -> Run:
     """`old` is the run that it is a fork of. What the search's `file` leaves open is fitted to large candidates."""
     from evoring.evaluate.project.packages import imports_of, installed, requirements_of
+    from evoring.evaluate.project.workspace import may_isolate
     from evoring.results.baseline import with_baseline
-    from evoring.results.isolating import may_isolate
     from evoring.results.reference import with_reference
 
     if old and not file and old.problem.has_project:  # the snapshot is of today's project, and the settings are old
         search = replace(search, problem=with_later_ignores(old, latest(old).project.files).problem)
+        if old.problem.noisy and not may_isolate(old):
+            search = replace(search, problem=replace(search.problem, isolated=bool(search.problem.isolated)))
     search = replace(search, problem=with_record_of_split(search.problem, old))
     run = snapshot.with_snapshot(create_run(search, peers, {}), old=old)
     if run.problem.has_project:
@@ -68,7 +70,7 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
             warn(f"{error}. So `evoring update` cannot change this run's code")
     if old:  # it decides whether the problem is first tried in a copy
         run = replace(run, fork=Fork(old.run_id, format_at_init=old.format_at_init))
-    run = with_reference(run, say, bool(file) and may_isolate(run, settings_in(file)))
+    run = with_reference(run, say, may_isolate(run))
     run = with_baseline(run)
     if run.problem.has_project:  # for a fork to compare; `join` demands only those that an evaluation has imported
         run = with_packages(run, {}, requirements_of(imports_of(run)))

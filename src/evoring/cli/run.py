@@ -106,7 +106,7 @@ def run(
     else:
         forked = old and fork.for_local_ring(search_file, old, folder, peers, listens=bool(listen))
         the_run = _create(folder, forked or search, search_file, peers, evaluators)
-    if search and "problem.isolated" not in settings_in(search_file):  # the default was settled as the run began
+    if search and search.problem.isolated is None:  # `init` or an earlier file has chosen, or nobody
         search = replace(search, problem=replace(search.problem, isolated=the_run.problem.isolated))
     remember(the_run, old, folder)
     plan = _plan(folder, the_run, evaluators)

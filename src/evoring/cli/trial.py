@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from evoring.cli.target import Json
 from evoring.evaluate.project.snapshot import with_snapshot
+from evoring.evaluate.project.workspace import may_isolate
 from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
 from evoring.launch.share import local_peers
 from evoring.model.errors import EvaluationFailed
 from evoring.model.files import load_search, settings_in
 from evoring.model.search import Run, Search
-from evoring.results.isolating import may_isolate
 from evoring.results.trial import Attempt, Trial, run_trial
 from evoring.system.terminal import print_json, say
 
@@ -44,7 +44,7 @@ def trial(
     """
     search = load_search(search_file) if search_file else Search()
     run = with_snapshot(create_run(search, local_peers(search) if peers is None else peers, {}))
-    found = run_trial(run, count, seed, (lambda _: None) if json else _show, may_isolate(run, settings_in(search_file)))
+    found = run_trial(run, count, seed, (lambda _: None) if json else _show, may_isolate(run))
     print_json(found) if json else say(_summary(found, run, settings_in(search_file)))
     if failed := [attempt for attempt in found.attempts if attempt.error]:
         raise EvaluationFailed(f"{len(failed)} of {count} failed; the first: {failed[0].error}")

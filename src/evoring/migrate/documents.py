@@ -73,6 +73,11 @@ def upgrade_function(document: Document) -> None:
             document["mixture"] = f"the file {path} changed during the search, so its scores are of two functions"
 
 
+def could_be_isolated(format_at_init: int) -> bool:
+    """A run of 0.5.0 or before had no such setting, so its user has left nothing open."""
+    return format_at_init > 5
+
+
 def began_in_private_folders(format_at_init: int) -> bool:
     """Only 0.4.0 gave each evaluator a private copy of a run's snapshot, and undid what it did there."""
     return format_at_init == 4

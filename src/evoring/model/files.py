@@ -142,8 +142,7 @@ def write_run(run: Run, path: Path, *, update: bool = False) -> None:
     holds = "the peers' secret" if run.secret else "the clients' token"
     document = msgspec.to_builtins(replace(run, format=RUN_FORMAT))
     del document["folder"]
-    if run.problem.measured is None:
-        del document["problem"]["measured"]
+    document["problem"] = {name: value for name, value in document["problem"].items() if value is not None}
     if not run.contacts.http:
         del document["contacts"]
     text = f"# Written by evoring. Keep it private, as it holds {holds}.\n"

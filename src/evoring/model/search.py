@@ -54,9 +54,9 @@ class ProblemSettings(Section, frozen=True):
     ignore: Names = ()  # patterns for what the snapshot leaves out
     # On, each evaluator works in its own real copy of the snapshot, which no edit or other evaluator reaches. So those
     # with scratch files take no turns. It is off since a copy costs disk, and shares no `outputs` in the project.
-    # `init` turns it on for a noisy problem that starts programs. Do so if evaluations take turns.
-    # See journal/isolation.md.
-    isolated: bool = False
+    # Unset, `init` turns it on for a noisy problem that starts programs, and a later first program holds the run.
+    # Turn it on if evaluations take turns. See journal/isolation.md.
+    isolated: bool | None = None
     threads: Annotated[int, Meta(ge=1, le=4096)] = 1  # of BLAS and OpenMP, in each evaluator
     # On, two evaluations of one structure may differ, and machines are compared only by their hashes. That lets such a
     # function run at all, and `minimize` then repeats its leaders, for a true loss about 30% lower. It is off since

@@ -18,11 +18,6 @@ BY_DEFAULT = (
 )
 
 
-def may_isolate(run: Run, chosen: set[str]) -> bool:
-    """`chosen` are the settings that the search file gives."""
-    return run.problem.noisy and run.problem.has_project and "problem.isolated" not in chosen
-
-
 def isolated(run: Run) -> Run:
     return with_links(replace(run, problem=replace(run.problem, isolated=True)))
 

@@ -24,6 +24,7 @@ from evoring.evaluate.project.privacy import lack_in_words
 from evoring.evaluate.watch.calls import is_text
 from evoring.evaluate.watch.ledger import PRODUCTS, TURNS, UNTRIED, WHOLE, Ledger
 from evoring.evaluate.watch.tree import Listing, Tree, changed_between
+from evoring.migrate.documents import could_be_isolated
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import SLOW_REFERENCE_S, Run
 
@@ -111,6 +112,8 @@ class Workspace:
         left_out = (*run.project.left_out, *map(os.path.normpath, run.problem.ignore))
         paths = os.fsencode(folder), bytes(store.resolve()), os.fsencode(place)
         plan = Plan(run.snapshot, run.project.inputs, *paths, files, left_out, lasting)
+        if data and may_isolate(run):
+            plan = msgspec.structs.replace(plan, program_mark=os.fsencode(f"{self._temporary()}/starts"))
         return msgspec.structs.replace(plan, private=run.project.private, guards_before_ns=guards_before_ns)
 
     def _is_the_project(self, folder: str, files: Digests) -> bool:
@@ -136,6 +139,13 @@ class Workspace:
 
     def _temporary(self) -> str:
         return self._held.enter_context(tempfile.TemporaryDirectory(prefix=".evoring-", ignore_cleanup_errors=True))
+
+
+def may_isolate(run: Run) -> bool:
+    """Whether its first program calls for copies, since its user has not chosen."""
+    problem = run.problem
+    is_open = problem.isolated is None and could_be_isolated(run.format_at_init)
+    return is_open and problem.noisy and problem.has_project and not problem.is_a_call
 
 
 def products_of(run: Run) -> set[str]:

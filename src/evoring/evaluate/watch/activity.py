@@ -62,6 +62,10 @@ class Activity:
         self._draft: tuple[int, Traffic] | None = None  # the last written file that has lost its name, by the cookie
         tree.on_exempt = self._remove
 
+    @property
+    def is_blind(self) -> bool:
+        return bool(self._watch.is_blind)
+
     def follow(self, on_news: Callable[[], None]) -> None:
         """From now on a thread takes the events in as they come."""
 

@@ -38,7 +38,7 @@ from evoring.evaluate.watch.names import HIDDEN, Names, above
 from evoring.evaluate.watch.project import Project
 from evoring.evaluate.watch.scripts import Scripts, changed_since_read
 from evoring.evaluate.watch.unread import UnreadFiles
-from evoring.evaluate.watch.working_folder import Kind, Verdict, WorkingFolder
+from evoring.evaluate.watch.working_folder import HELD, Kind, Verdict, WorkingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
@@ -116,7 +116,8 @@ class Inputs:
         self._scripts = Scripts(self._note_reported)
         self.keep_reads_in = self._scripts.keep_reads_in
         audit.listen(self._note)
-        if report := os.environ.pop(starts.REPORT, ""):
+        self._program_mark = os.fsdecode(plan.program_mark)
+        if report := os.environ.pop(starts.REPORT, self._program_mark):
             audit.listen(starts.reporter(report))
         if self.project:
             os.register_at_fork(before=self.project.note_fork, after_in_child=self._scripts.report_to_the_parent)
@@ -137,7 +138,11 @@ class Inputs:
         if not self.project:
             return None
         self._read_scripts()
-        return self.project.end(has_failed)
+        verdict = self.project.end(has_failed)
+        may_be_marked = self._program_mark and (self.project.runs_programs or self._loading is not None)
+        if may_be_marked and os.access(self._program_mark, os.F_OK):  # it holds the loads of later workers too
+            return Verdict(True, HELD + starts.TOO_LATE)
+        return verdict
 
     def _read_scripts(self) -> None:
         has_children = self._runs_programs or (self.project and self.project.runs_programs)

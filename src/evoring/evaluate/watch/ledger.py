@@ -27,6 +27,7 @@ PRODUCTS = "products"  # the names of undeclared files that the problem was seen
 LOGS = "logs"  # the names of files to which an evaluation has appended through Python, while nothing read them
 SHELL_LOGS = "shell-logs"  # likewise, files of the snapshot to which a shell has sent its output
 USUAL = "usual"  # a slash, and the names of the snapshot's files that every evaluation so far may have read
+SCORED = "scored"  # an evaluation has counted
 SOUGHT = "sought"  # the names of files that a call has looked for, and done without. With a slash: a command named it
 UNTRIED = "untried"  # no evaluation has shown yet whether they write, so the first runs alone if it can
 WARNED = "warned"  # a slow evaluation has met a change, and is made again beside the others: the time of that

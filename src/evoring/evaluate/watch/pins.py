@@ -23,7 +23,7 @@ from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.activity import Traffic
 from evoring.evaluate.watch.audit import Unwatched, Use
 from evoring.evaluate.watch.calls import Call, is_a_note
-from evoring.evaluate.watch.ledger import MOST_NAMES, SHELL_LOGS, SOUGHT, USUAL, Ledger, Note, Role
+from evoring.evaluate.watch.ledger import MOST_NAMES, SCORED, SHELL_LOGS, SOUGHT, USUAL, Ledger, Note, Role
 from evoring.evaluate.watch.tree import Tree, parents
 from evoring.evaluate.watch.turns import is_on_a_network
 
@@ -56,7 +56,7 @@ class Pins:
         self.usual, self._sought = ledger.names(USUAL), ledger.names(SOUGHT)
         self._is_remote = is_on_a_network(tree.root)
         self._folders: dict[str, State | None] = {}
-        self._links_may_differ = False
+        self._links_may_differ = self._has_scored = False
 
     def survey(self) -> None:
         """Finds what has changed before the watching began."""
@@ -138,6 +138,9 @@ class Pins:
 
     def learn_from(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> None:
         """One that counts, and has not failed."""
+        if is_an_evaluation and not self._has_scored:
+            self._has_scored = True
+            self._ledger.write(SCORED, "yes")
         missed = call.missed - traffic.keys() if len(self._sought) < MOST_NAMES else set()
         new = {*missed, *(f"{name}/" for name in missed if Use.PASS in call.uses.get(name, ()))} - self._sought
         if sought := {name for name in filter(self._tree.is_watched, new) if not self._exists(name)}:
@@ -256,7 +259,10 @@ class Pins:
         elif file.is_written and (
             is_read or (call.is_a_load and call.may_have_used(name) and name not in self._modules)
         ):
-            if (note := self._ledger.note_on(name)).role == Role.INPUT or (name in self._modules and not note.role):
+            note = self._ledger.note_on(name)
+            # Without their events, the evaluations that have counted may all have read it.
+            may_be_an_input = file.is_guessed and note.role != Role.OWN and self._ledger.read(SCORED)
+            if may_be_an_input or note.role == Role.INPUT or (name in self._modules and not note.role):
                 if is_read:
                     self._strike(name, call, found, is_sure=False)
             elif not self._is_confirmed(name, note, call):

@@ -43,6 +43,10 @@ _EDITED = (
     "in {}. `evoring update --same-fitness` takes up an edit that changes no score. If the problem itself writes such "
     "a file, have it work on a copy, or list the file in `ignore` under [problem] and fork the run"
 )
+_BLIND = (
+    ". This machine's inotify is used up, so a program's own write looks like an edit. Raise "
+    "`fs.inotify.max_user_instances` and `max_user_watches`, or set `isolated = true` under [problem]"
+)
 _NO_TURNS = (
     "the problem writes {} in a folder that other machines work in too, or that has no locks. Write scratch files in a "
     "`tempfile.TemporaryDirectory()`, and list logs and results in `outputs` under [problem]"
@@ -273,7 +277,8 @@ class Project(WorkingFolder):
     def _hold(self, edited: set[str]) -> Verdict:
         if private := edited & self._tree.private:
             return Verdict(True, HELD + lack_in_words(sorted(private)))
-        return Verdict(True, HELD + _EDITED.format(_in_words(edited), _in_words({self._store})))
+        words = _EDITED.format(_in_words(edited), _in_words({self._store}))
+        return Verdict(True, HELD + words + _BLIND * self._activity.is_blind)
 
     def _note_logs(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> None:
         """A template to which each evaluation appends is read by its program. A log costs turns at most."""

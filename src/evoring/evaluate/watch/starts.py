@@ -9,6 +9,11 @@ from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.audit import Unwatched, Use
 
 REPORT = "EVORING_STARTS"  # in the environment: a file that a worker makes once its problem has started one
+TOO_LATE = (
+    "the noisy problem has started a program, which `init` did not see: under [problem], set `isolated = true` and "
+    "fork the run, or set `isolated = false` and resume it. In the project itself, an edit that only a program reads "
+    "can change scores unseen"
+)
 _STARTERS = "subprocess", "os", "asyncio"  # they start one for their caller
 # With these, libraries look at the machine or for other libraries.
 _LOOKS = "lscpu", "nproc", "uname", "sysctl", "getconf", "nvidia-smi", "rocm-smi", "ldconfig", "file", "fc-list"
