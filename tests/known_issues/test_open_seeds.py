@@ -10,7 +10,6 @@ from evoring.proving.sim import simulate
 from tests.known_issues.verdict import demand_no_breach, known
 
 BREACHES = {
-    "news-behind-a-cut": {"P1": "are lost, and members know of"},
     "order-that-never-lapses": {"departures": "peer [568] was not retired by an order"},
     "late-order": {"departures": "peer [678] was not retired by an order"},
     "missed-notice": {"departures": "of notice in a sound ring, and did not leave"},

@@ -48,7 +48,7 @@ def test_a_submit_is_evaluated_if_the_only_result_is_a_migrant_whose_weights_are
         structure, gone = submission(1), Bundle(bytes(16), 1_000_000, is_folder=False)
         best = nodes[2].register.run_state.best_rank[0]  # a better one may have had no repeat, and is not offered
         record = seal(structure_id(structure), canonical(structure), (), Result(best), bundle=gone)
-        nodes[2].state.add_migrant(record)
+        nodes[2].state.add_migrant(record, is_listed=True)
         assert await nodes[0].earlier.find(record.id) == record
         answer = await machines[0].request("submit", structure)
         names = [nodes[peer].archive.bundles[record.id].name for peer in answer.holders]

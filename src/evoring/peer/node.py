@@ -330,9 +330,10 @@ class Node:
         self.ctx.members.failing_disks = self.progress.failing_disks() - peerset.of([self.ctx.me])
         self.claims.settle()
         if self.evolving and self.ctx.members.stays(self.ctx.me):
-            islands = self.state.islands
-            for record in self.losses.still_in(itertools.chain(islands.bests.values(), islands.records.values())):
-                self.outbox.post(record, submitted=True)
+            bests, members = self.state.islands.bests.values(), self.state.islands.records.values()
+            for record in self.losses.still_in(itertools.chain(bests, members)):
+                if record in bests or self.state.may_list(record) or self.losses.is_acknowledged(record):
+                    self.outbox.post(record, submitted=True)
         self.termination.look()
 
     def _is_busy(self) -> bool:

@@ -11,7 +11,7 @@ The latest verdict on which keys are lost or unfound travels in the same way.
 import asyncio
 import itertools
 import sqlite3
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from evoring.peer.archive import witnesses
 from evoring.peer.archive.keyset import UNKNOWN, Fingerprint, KeySet, ScoredKeys, Scores, key_of
@@ -21,6 +21,7 @@ from evoring.peer.membership.config import KEYS, Span
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.storage import meta
 from evoring.peer.storage.archive import Retention
+from evoring.peer.waiting import now
 
 PREFIX = "catalogue/"
 SCORES = "catalogue-scores/"  # in the order of the keys of the part with the same number
@@ -82,6 +83,7 @@ class Catalogue:
         self.fresh: Scores = {}
         self.lost, self.unfound = KeySet(), KeySet()
         self.is_current = False  # since its start, this peer has had all that a census in a majority published
+        self.on_fresh: Callable[[Scores, bool], object] = lambda keys, is_own: None  # told of those that it witnesses
         self._ctx = ctx
         self._archive = archive
         self._verdict = self._saved_verdict = Verdict()
@@ -111,6 +113,7 @@ class Catalogue:
         keys, members = self._note({key_of(each.id): each.score for each in labels}), self._ctx.members
         if not (keys and members.config.spans):  # damage may have taken the config
             return []
+        self.on_fresh(keys, True)
         told = witnesses.to_tell(members, position := members.position_of(labels[0].id), holders)
         stand_ins = witnesses.stand_ins(members, position, [*told, *holders])
         return [self._ctx.spawn(self._tell(Witness(keys), told, stand_ins, holders))]
@@ -127,13 +130,16 @@ class Catalogue:
                 return
             peers, stand_ins = stand_ins[:lacking], stand_ins[lacking:]
 
+    def oldest_fresh(self) -> Scores:
+        return dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS))
+
     def news(self) -> CatalogueNews | None:
-        keys = dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS))
+        keys = self.oldest_fresh()
         return CatalogueNews(list(keys), None, tuple(keys.values())) if keys else None
 
     def publish(self) -> CatalogueNews:
         """For the peer that takes a census."""
-        self.add(keys := dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS)))
+        self.add(keys := self.oldest_fresh())
         return CatalogueNews(list(keys), self.edition, tuple(keys.values()))
 
     def hear(self, news: CatalogueNews) -> None:
@@ -198,7 +204,7 @@ class Catalogue:
             self._ctx.spawn(self._archive.promote([id], Retention.PINNED, COMMIT_DELAY_S))
 
     def _on_witness(self, witness: Witness, sender: int) -> bool:
-        self._note(witness.keys)
+        self.on_fresh(self._note(witness.keys), False)
         return True
 
     def _note(self, keys: Scores) -> Scores:
@@ -234,13 +240,14 @@ class Catalogue:
             self._reconcile_soon([sender], is_mutual=False)
         return reply
 
-    def _save_soon(self) -> None:
+    def _save_soon(self, delay_s: float = COMMIT_DELAY_S) -> None:
         if not self._is_saving and (self._unsaved or self._verdict is not self._saved_verdict):
             self._is_saving = True
-            self._ctx.spawn(self._save())
+            self._ctx.spawn(self._save(delay_s))
 
-    async def _save(self) -> None:
-        """What fails is tried again with the next census."""
+    async def _save(self, delay_s: float) -> None:
+        """What comes meanwhile follows by the same deadline. What fails is tried again with the next census."""
+        due = now() + COMMIT_DELAY_S
         count, keys, verdict = len(self._unsaved), self._last_part + self._unsaved, self._verdict
         parts = [keys[first : first + KEYS_PER_PART] for first in range(0, len(keys), KEYS_PER_PART)] or [[]]
         values: dict[str, object] = {}
@@ -255,11 +262,12 @@ class Catalogue:
                 meta.put(connection, name, value)
             return True
 
-        if await self._ctx.store.write(write, COMMIT_DELAY_S):
+        is_saved, self._is_saving = await self._ctx.store.write(write, delay_s), False
+        if is_saved:
             del self._unsaved[:count]
             self._full_parts += len(parts) - 1
             self._last_part, self._saved_verdict = parts[-1], verdict
-        self._is_saving = False
+            self._save_soon(max(0.0, due - now()))
 
 
 def _scored(keys: list[int], scores: Iterable[float]) -> list[tuple[int, float]]:

@@ -9,8 +9,12 @@ hold, and of the segments whose holders are all down. Every peer is told the ver
 
 A disk that comes back takes either back in the same way, and so does a peer that still has the result among its
 islands, and archives it again.
+
+A cut can stop the census for longer than it takes to lose disks. So a peer that has witnessed a key publishes it itself
+if no census has done so in time.
 """
 
+import asyncio
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Iterable
@@ -35,6 +39,7 @@ from evoring.peer.rpc.scatter_gather import Query, ScatterGather
 from evoring.peer.waiting import now
 
 CHECK_EVERY_S = 4.0
+PUBLISH_S = {True: 2.3, False: 2.7}  # by whether this peer gave the acknowledgement, so that one usually speaks for all
 KEYS_CHECKED_AT_ONCE = 1 << 16  # beyond one segment
 LABELS_ASKED_AT_ONCE = 500
 CHANGED = "the members have just changed, or one has fallen silent; try again"
@@ -104,6 +109,7 @@ class LossCounter:
         self._searched = catalogue.verdict  # that `still_in` last looked at
         self._held_by_others: set[Label] = set()  # of the entries whose weights this peer has lost
         self._asked_at = -math.inf
+        catalogue.on_fresh = lambda keys, is_own: ctx.spawn(self._publish_if_late(keys, PUBLISH_S[is_own]))
         ctx.rpc.serve(AskHeld, self._on_ask_held)
         ctx.rpc.serve(AskReadable, self._on_ask_readable)
         ctx.rpc.serve(AskKnown, self._on_ask_known)
@@ -132,6 +138,10 @@ class LossCounter:
         if verdict is searched or not (sought := {*verdict.lost, *verdict.unfound}):
             return []
         return [each for each in records if key_of(each.id) in sought and self._is_as_good(each)]
+
+    def is_acknowledged(self, record: Record) -> bool:
+        """With this very score."""
+        return record.fitness * self._ctx.sign == self._catalogue.published.score_of(key_of(record.id))
 
     def _is_as_good(self, record: Record) -> bool:
         label, listed = label_of(record, self._ctx.sign), self._index.get(record.id)
@@ -201,6 +211,12 @@ class LossCounter:
         uncounted = self._unwitnessed(known.answer.current, config) - present
         uncounted |= await self._uncatalogued(config.everyone - present, config)
         return views.Lost(len(leaders), min(leaders, default=None), len(unheld), list(uncounted))
+
+    async def _publish_if_late(self, keys: Scores, due_in_s: float) -> None:
+        """On a full core the census is late because of the load, to which a broadcast from each owner would add."""
+        await asyncio.sleep(due_in_s)
+        if not (self._catalogue.fresh.keys().isdisjoint(keys) or self._ctx.health.is_crowded):
+            self._publish(self._catalogue.oldest_fresh())
 
     def _publish(self, keys: Scores) -> None:
         """No census would, and the run may finish before the others have reconciled."""

@@ -197,6 +197,7 @@ class Head(Message, frozen=True):
     set_aside: tuple[tuple[int, bytes], ...] = ()  # only `SetAside` reads and writes this
     unrepeated: tuple[tuple[bytes, ...], ...] = ()  # the refs of each record that has had no repeat, and of its parents
     sessions: bytes = b""  # a ref, once the vector has left some out; see `search/sessions.py`
+    unlistable: tuple[int, ...] = ()  # places among the members, after any that are set aside; see `search/islands.py`
 
 
 class SetAside(NamedTuple):
@@ -238,6 +239,11 @@ class Manifest(Message, frozen=True):
 
     def members(self) -> list[bytes]:
         return [self.slots[start : start + REF_BYTES] for start in range(0, len(self.slots), REF_BYTES)]
+
+    def listable(self) -> set[bytes]:
+        """The refs of the members that are not only for breeding."""
+        refs = [*(ref for _, ref in SetAside.unpack(self.head).waiting), *self.members()]
+        return set(refs) - {EMPTY_SLOT, *(refs[place] for place in self.head.unlistable if place < len(refs))}
 
     def unsent(self) -> list[bytes]:
         """The refs of the outbox, and of those that have left it for weights that may only be away."""

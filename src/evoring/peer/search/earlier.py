@@ -82,13 +82,13 @@ class EarlierResults:
         return sorted(kept, key=lambda each: elites.precedence(self._score(each), elites.pack(each.traits)))[-1:]
 
     def _in_the_state(self, id: bytes) -> list[Record]:
-        """A record is no result for others until it has had its repeat. A pooled one may be on any island."""
+        """A record is no result for others until it has had its repeat."""
         islands, outbox = self._state.islands, self._state.outbox
         if outbox.withholds(id):
             return []
         members = (each for each in islands.records.values() if each.id == id) if id in islands else ()
         kept = (
-            *(each for each in members if not outbox.is_above_the_best(each)),
+            *filter(self._state.may_list, members),
             *islands.bests.values(),
             outbox.records.get(id),
             outbox.delivered.get(id),

@@ -12,6 +12,9 @@ line. Each of the others is sheltered: a small ring whose leaders go out, and wh
 
 Whatever leaves a sheltered island or fails to enter it is offered to the open one. So a result is either on an island
 or outdone by a whole population. An id is on one island at most, so a migrant that arrives twice is held once.
+
+A member is only for breeding, unless it is *listable*: this state made it, or the ring has listed it. Any other may
+have left its finder before its repeat, and only the finder learns that it was a fluke (see `records`).
 """
 
 import bisect
@@ -67,6 +70,7 @@ class Islands:
     def __init__(self, settings: IslandSettings, sign: float, rng: Random) -> None:
         self.count = self.population = 0
         self.bests: dict[str, Record] = {}  # of this peer's own results, for its leading lineages
+        self.listable: set[bytes] = set()  # refs; `State.snapshot` drops those of former members
         self.awaits_a_repeat: Callable[[bytes], bool] = lambda id: False  # `records` then notes it once it has passed
         self.success_share: float | None = None  # of recent children: those that beat their better parent
         self.every_result_counts = False  # for the next child, as `bulletin.py` judges
@@ -239,6 +243,7 @@ class Islands:
                 self.note_best(record, lineage)
             if self.add(islands[place], record, lineage):
                 heapq.heappushpop(self._own_scores, merit_of(record, sign))
+                self.listable.add(record.ref)
         for island, children in attempts.items():
             self.note_attempts(island, children)
 
@@ -280,9 +285,11 @@ class Islands:
                 self.add(OPEN, *displaced)
         return True
 
-    def inherit(self, island: int | None, record: Record) -> None:
+    def inherit(self, island: int | None, record: Record, is_listable: bool = True) -> None:
         """From an old run."""
-        self.note_best(record)
+        if is_listable:
+            self.listable.add(record.ref)
+            self.note_best(record)
         self.put_back(island, record)
 
     def put_back(self, island: int | None, record: Record) -> None:

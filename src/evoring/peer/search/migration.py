@@ -88,7 +88,7 @@ class Migration:
         self._delivered_at: deque[float] = deque()  # for the last BACKLOG_S
         self._backlog: float = LEAST_BACKLOG  # that is allowed
         self._drawing = False
-        writer.listeners.append(lambda record: None if self._group else self.take_in(record))
+        writer.listeners.append(lambda record: None if self._group else self.take_in(record, is_listed=True))
         ctx.rpc.serve(Draw, self._on_draw)
 
     @property
@@ -236,12 +236,12 @@ class Migration:
     def _group(self) -> range | None:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
-    def take_in(self, record: Record) -> None:
+    def take_in(self, record: Record, is_listed: bool = False) -> None:
         """On a congested link to the other zones, a migrant would hold up the copy of this peer's own results (P9)."""
         if self._writer.crossing.is_congested and not record.bundle:
             return
         if self.takes_migrants and record.id not in self.imported and not record.is_repeat:
-            self._state.add_migrant(record)
+            self._state.add_migrant(record, is_listed or self._index.has(self._outbox.rank(record)))
 
     async def _fill_from(self, group: range | None) -> None:
         islands = self._state.islands

@@ -251,6 +251,7 @@ class Records:
             message = f"the record {record.id.hex()} scored {record.fitness!r}, but {found.fitness!r} when repeated"
             self._complain(Failed(COMPLAINT, message, "", 0.0))
             islands.drop(record)
+            islands.listable.discard(record.ref)  # it may come back as a migrant
             islands.add_result(OPEN, found, ())
             self._verdicts.update({record.id: found} if record.id in self._awaited else {})
         if not found.violation:

@@ -16,6 +16,7 @@ from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import (
+    EMPTY_SLOT,
     Head,
     IslandStats,
     Losses,
@@ -128,10 +129,17 @@ class State:
         self.infeasible += infeasible
         self.pruned += pruned
 
-    def add_migrant(self, record: Record) -> None:
+    def add_migrant(self, record: Record, is_listed: bool = False) -> None:
+        if is_listed:
+            self.islands.listable.add(record.ref)
         if self.islands.add_migrant(record) and (bundle := record.bundle):
             self.borrowed.add(bundle.name)
             self._ctx.bundles.in_use.set()
+
+    def may_list(self, member: Record) -> bool:
+        """Whatever gives a member of an island to the archive or to a client asks this first."""
+        is_in_doubt = self.outbox.withholds(member.id) or self.outbox.is_above_the_best(member)
+        return member.ref in self.islands.listable and not is_in_doubt
 
     def note_spooled(self, bundle: Bundle | None) -> None:
         if bundle:
@@ -243,6 +251,9 @@ class State:
         stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
         owed, has = self.owed(), self._ctx.bundles.has
         bundled = _by_bundle(members.values()) if self.borrowed else {}
+        set_aside = self.set_aside.saved(self.outbox.lost_elites())
+        places = [*(ref for _, ref in set_aside.waiting), *self.islands.slots]
+        listable = self.islands.listable = self.islands.listable.intersection(places) | {EMPTY_SLOT}
         head = Head(
             stamp,
             self.failures,
@@ -269,8 +280,9 @@ class State:
             clock=self.clock(),
             borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
             sessions=b"".join(sessions),
-            set_aside=self.set_aside.saved(self.outbox.lost_elites()).pack(),
+            set_aside=set_aside.pack(),
             unrepeated=tuple([tuple([record.ref for record in each]) for each in unrepeated]),
+            unlistable=tuple([place for place, ref in enumerate(places) if ref not in listable]),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -305,6 +317,7 @@ class State:
             self._ctx.bundles.in_use.set()
             owed = {*self.owed(), *head.bundles, *head.lacking}
             self.borrowed = self.borrowed.union(each.name for each in bundles) - {each.name for each in owed}
+        self.islands.listable |= snapshot.manifest.listable()
         stats = head.island_stats
         slots = len(stats) * population or len(refs)  # a copy keeps the empty slots of islands that have shrunk
         for island, start in enumerate(range(0, min(slots, len(refs)), population)):

@@ -46,6 +46,7 @@ class Inherit(Request[bool], frozen=True):
     traffic = "repair"
     island: int
     record: Record
+    is_listable: bool
 
 
 class HasMember(Request[bool], frozen=True):
@@ -267,9 +268,16 @@ class Intake:
             scored = self._held(old.id) or (found and await node.lookup.fetch(old.id, found.holders)) or await rescore()
             if scored is None:
                 return "failed"
-            record = scored
+            record = await node.records.verdict(scored)
         async with at_hand(self.ctx, record):
             return await self._place(record, homes, archived, is_late=rescore is None)
+
+    async def add_migrant(self, old: Record, homes: Sequence[tuple[int | None, int]]) -> Outcome:
+        """One that is only for breeding."""
+        await self.await_a_turn()
+        async with at_hand(self.ctx, old):
+            await self._send_home(old, homes, is_listable=False)
+        return "added"
 
     @contextlib.asynccontextmanager
     async def with_bundles(
@@ -289,13 +297,16 @@ class Intake:
                     raise Unsure(f"cannot copy the weights of {record.id.hex()}: {error}") from None
             yield tuple(found)
 
+    async def _send_home(self, record: Record, homes: Sequence[tuple[int | None, int]], is_listable: bool) -> None:
+        for owner, island in homes:
+            if not await self._pass_on(self._heir(owner), Inherit(island, record, is_listable), record.size):
+                self._node.state.islands.inherit(island, record, is_listable)
+
     async def _place(
         self, record: Record, homes: Sequence[tuple[int | None, int]], archived: bool, is_late: bool
     ) -> Outcome:
         node = self._node
-        for owner, island in homes:
-            if not await self._pass_on(self._heir(owner), Inherit(island, record), record.size):
-                node.state.islands.inherit(island, record)
+        await self._send_home(record, homes, is_listable=True)
         if not homes and not record.is_repeat:
             node.state.islands.inherit(None, record)
         if archived and not record.violation:
@@ -352,7 +363,7 @@ class Intake:
             return False
         try:
             async with at_hand(self.ctx, request.record):
-                node.state.islands.inherit(request.island, request.record)
+                node.state.islands.inherit(request.island, request.record, request.is_listable)
         except Unsure:
             return False
         node.replicator.changed()
@@ -365,7 +376,10 @@ class Intake:
     def _held(self, id: bytes) -> Record | None:
         state = self._node.state
         members = state.islands.records.values() if id in state.islands else ()
-        return next((record for record in members if record.id == id), state.outbox.records.get(id))
+        return next(
+            (each for each in members if each.id == id and each.ref in state.islands.listable),
+            state.outbox.records.get(id),
+        )
 
     def _hold_the_finish(self) -> None:
         if self._node.state.old_leaders and not self.is_open:

@@ -152,6 +152,9 @@ class Part:
     def is_doubted(self, record: Record) -> bool:
         return record.ref in self.seal.results and self.seal.results[record.ref].is_doubted
 
+    def is_listable(self, record: Record) -> bool:
+        return record.ref not in self.seal.results or self.seal.results[record.ref].is_listable
+
     def is_above_every_leader(self, record: Record) -> bool:
         """Islands take a record before its repeat, and only its finder drops it if that fails."""
         return not record.violation and record.fitness * self.seal.sign > self._best_listed
@@ -209,7 +212,10 @@ def _items(seal: Seal, first: int) -> list[Item]:
     Each part begins the entries at another place, so that their holders seldom import one at the same moment.
     """
     refs: dict[bytes, list[bytes]] = {}
-    standing = {ref: (not each.is_doubted, seal.score(ref), each.traits) for ref, each in seal.results.items()}
+    standing = {
+        ref: (each.is_listable and not each.is_doubted, seal.score(ref), each.traits)
+        for ref, each in seal.results.items()
+    }
     for ref in sorted(sorted(seal.results), key=standing.__getitem__, reverse=True):
         refs.setdefault(ref[:ID_BYTES], []).append(ref)
     for of_one_id in refs.values():  # as `order_of` does, since a ref has the checksum after the id

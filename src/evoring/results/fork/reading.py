@@ -149,7 +149,10 @@ class Reader:
         is_kept = self._may_keep(part) and bool(is_alike or self._run.fork.restores) and not part.is_doubted(record)
         is_kept = is_kept and (self._run.problem.noisy or not part.is_above_every_leader(record))
         old = original_of(record) if record.is_repeat and not is_kept else record
-        outcome = await self._intake.add(old, item.homes, item.archived, None if is_kept else rescore)
+        if is_kept and not part.is_listable(record):
+            outcome = await self._intake.add_migrant(record, item.homes)
+        else:
+            outcome = await self._intake.add(old, item.homes, item.archived, None if is_kept else rescore)
         self._counts[outcome] += 1
         self._counts["kept"] += is_kept and outcome != "known"
         if outcome == "failed" and self._run.fork.restores and (worse := item.refs[1:]):  # one may be acknowledged

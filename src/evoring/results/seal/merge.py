@@ -153,6 +153,11 @@ class Merge:
         for ref in (ref for ref in sorted(doubted - unsent) if ref in self.held):
             if not (known := results.get(ref, self.held[ref])).retention:
                 results[ref] = replace(known, is_doubted=True)
+        listable = unsent.union(
+            *(each.listable().union(of.lineage_bests) for (_, each), of in zip(versions, islands, strict=True))
+        )
+        for ref in [ref for ref, each in results.items() if not (each.retention or each.is_doubted or ref in listable)]:
+            results[ref] = replace(results[ref], is_listable=False)
         ranks = {each.label(ref, run.problem.sign)[:2] for ref, each in results.items() if each.retention}
         # An index may still name a result by its structure's id, when the holders have made a repeat of it.
         stale = {

@@ -39,6 +39,7 @@ class Listed(msgspec.Struct, array_like=True, frozen=True, gc=False):
     is_doubted: bool = False  # its check was cut short, so its score is never kept
     snapshot: str | None = None  # that scored it; None until its record has been read
     traits: bytes = b""  # packed; it may be empty for a result that is no leader
+    is_listable: bool = True  # or else it is only a migrant, which may have left its finder before its repeat
 
     def label(self, ref: bytes, sign: float) -> Label:
         return Label(self.fitness * sign + 0.0, ref[:ID_BYTES], 0, self.retention or Retention.LEADER, self.traits)
