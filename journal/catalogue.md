@@ -29,7 +29,20 @@ Two things came up while building it.
 
 A loss shows only if some survivor knows that the entry existed. Take two runs that differ in one submit, and stop every peer that has heard of it. The survivors are in the same state in both runs, so they give the same count, and one is wrong.
 More witnesses only move that line, unless an acknowledgement waits for every peer. At the acknowledgement the holders know, and two witnesses are told. After the next census all live peers know, and 2 s later their disks do.
-A partition can delay that census. In the known issue `news-behind-a-cut`, entries are acknowledged 0.5 s after a census, and the ring is cut in half 1.3 s later. The next census comes 6.2 s after the last, and reaches one half only. Then 28 of 31 disks are wiped, and two entries that the checker expects in the count are unknown to the other three. No fix was tried.
+
+### Behind a cut
+
+In the scenario `news-behind-a-cut`, entries are acknowledged 0.8 s after a census, and the ring is cut in half 1.3 s later. Then 28 of 31 disks are wiped, and the count lacked entries although the other three had been on the acknowledger's side. There were two causes.
+
+- **The news waited for the token.** One side had none until it had made its own, 5 s later. Now a peer that has witnessed a key broadcasts it if no census has published it in 2.3 s, or 2.7 s if another peer gave the acknowledgement.
+  To broadcast every key at once would need no timer, but at a finish each of 600 owners would tell 600 peers. To ask a hub for a census would share that work, but it waits for hubs and relays beyond the cut, a second for each.
+  A peer on a full core still waits for the census, since the load is why that is late.
+- **Keys that came during a commit were saved only with the next census.** I expected the broadcast to be enough, and the scenario still failed: the first broadcast began a commit, and those that came milliseconds later missed it. They now follow at once.
+
+What is left is the other side of the cut. Take two runs that differ in one submit, which is acknowledged on one side just as the cut begins. No message crosses, so the peers of the other side are in the same state in both. If only their disks survive, they give the same count in both, and one is wrong.
+The only escape is an acknowledgement that waits for a peer on every side that a cut might make, and that is every peer. One machine that is down would then stop all acknowledgements. `recover` says that its count is a lower bound if a segment has lost its holders and witnesses.
+
+`tests/peer/test_news_behind_a_cut.py` has the scenario, and a ring in which no census comes at all.
 
 The witnesses were [random at first](bugs/recover-misses-an-entry-whose-witnesses-went-too.md). They now follow from the config, so `recover` can see that a segment has lost them all, and says so.
 

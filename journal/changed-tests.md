@@ -579,7 +579,7 @@ A model that had made none of these changes read them.
 | `test_a_copy_on_a_peer_that_has_died_since_...` | The other peers' disks are full, so one live copy is left in place of two | [Two copies are now enough](leaving-with-two-copies.md). It is still one short, and fails if the dead peer's confirmation counts |
 | The planted bug `voting_before_catching_up` | The two peers that are cut off are also paused | They had found a record of their own, which hid the fall of the best. The bug is now caught on 5 of 5 seeds |
 | `test_large_weights_are_repaired_and_recovered_over_a_slow_link` | Evaluations take 70 s, not 20, and 11 founders are demanded, not 8 | It counted only founders, but repair takes the best first, and better children left it 7. Repair is no slower: four other seeds give 9, 11, 9 and 11, and 9, 11, 9 and 10 on 0.5.0. Without children its own seed gives 13 |
-| `late-recount` | Its faults and its stop come 4 s later. As it was, it is the known issue `news-behind-a-cut` | Since links are measured first, 7 entries were acknowledged before its partition, where 0.5.0 had 76. Now 79 are. It does not fail with its bug planted, so `test_recounts.py` now tests that directly, and does |
+| `late-recount` | Its faults and its stop come 4 s later. As it was, it is `news-behind-a-cut` | Since links are measured first, 7 entries were acknowledged before its partition, where 0.5.0 had 76. Now 79 are. It does not fail with its bug planted, so `test_recounts.py` now tests that directly, and does |
 | `test_a_submit_is_evaluated_if_the_only_result_is_a_migrant_...` | The migrant ties with the best, where it scored 1,000 | One above the best may have had no repeat, and is no longer offered to a submit. The test still demands that it is offered, and that all three holders then have whole weights |
 | The known issue `late-order` | The bad network lasts until 0.2 s before the zone dies, with a second of jitter | It had begun to pass with 0.6 s to spare, though nothing was fixed. It now fails on the three seeds tried. Each open scenario must now pass on four seeds to count as fixed |
 
@@ -600,3 +600,5 @@ A model that wrote none of them read the last 36 commits that change tests or ch
 `test_lineages_that_tie_with_the_best_are_listed_after_it` needs a tied lineage with a higher id than the best's, and a shift in timing left it none. It now plants one, and demands the same. That change has had no second reader.
 
 The expected failure on a full core now also accepts too few exact ranks, which its known issue already names and seed 7 now shows. That too has had no second reader.
+
+The migrant that `test_earlier_results.py` plants, whose weights are gone, is now given as one from the archive, since a submit [takes no other](bugs/migrated-fluke-is-listed.md). The test demands the same. That change has had no second reader.

@@ -98,12 +98,11 @@ A peer that wanted its copy of the best fetched that id from one of them, and ke
 
 A record now becomes its lineage's best only when it is released. Two other doors are shut with that one: the copy of the best takes nothing above the register's score, and a submit reuses no member of an island that is above it, since pooling shares records at once.
 
-The same check then found a fourth. A fluke that has migrated stays on the other island, and a restore listed it like any member. An import now scores again any member that is above every leader of the old run.
+The same check then found a fourth. A fluke that has migrated stays on the other island, and a restore listed it like any member. An import now scores again any member that is above every leader of the old run. One below the best [stays a migrant](bugs/migrated-fluke-is-listed.md).
 
 ## What a repeat does not show
 
 - A wrong score below the best. The next reference finds its machine.
-- A fluke that has migrated to another island before its repeat. It never becomes the best, but once a true result has passed it, a submit or a restore can list it below that.
 - A machine that is wrong every time for this structure, and right for the reference.
 - A fluke whose repeat fails three times, or whose parents are gone if its problem looks at them. Only the reference vouches for it.
 - A fluke in a later objective alone, which may be a measured time. A fluke in a niche or inside the front is no record.

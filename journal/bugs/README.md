@@ -214,6 +214,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A fluke that had migrated was listed below the best](migrated-fluke-is-listed.md)
 - [Lists were called exact without a result that its evaluator had yet to hand over](result-still-with-its-evaluator.md)
 - [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
 - [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md)
