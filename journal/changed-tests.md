@@ -602,3 +602,7 @@ A model that wrote none of them read the last 36 commits that change tests or ch
 The expected failure on a full core now also accepts too few exact ranks, which its known issue already names and seed 7 now shows. That too has had no second reader.
 
 The migrant that `test_earlier_results.py` plants, whose weights are gone, is now given as one from the archive, since a submit [takes no other](bugs/migrated-fluke-is-listed.md). The test demands the same. That change has had no second reader.
+
+## Runs of 0.4.0 go on in tidied copies
+
+`tests/ring/test_private_folder_runs.py` demanded that a harmful problem be refused or stopped. Such a problem now [runs in a copy](bugs/private-folder-runs.md), so the tests demand that each command succeeds, that the user's files are unchanged after each, and that the scores are right. The two known issues are among them, with the same deeds.

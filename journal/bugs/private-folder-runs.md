@@ -6,27 +6,35 @@
 
 **Cause.** 0.5.0 changed where a problem works, and applied that to runs whose problems were written for the old rule.
 
-**Fix.** Every evaluator gets its folder from `Workspace`, whatever the command. Before that gives such a problem a folder of the user's, it is loaded, bred and evaluated in a throwaway copy: up to 20 structures, or 10 s, and at least one to its end. It is refused if a file of the user's is changed or gone there, or if no evaluation ends.
+**Fix.** Such a run goes on in private copies, as `isolated = "tidied"`. Reading its run file sets that, so no command can miss it. A fork inherits it, and so does a new run with the same factory in the same project. Nothing has to see what the problem does: a removal can take only a copy or a link.
 
-- "Such a problem" is that of a run with `format_at_init = 4` and a snapshot, which a restore keeps; that of its fork; and that of `try`, `init` or a new `run` in a project that holds such a run with the same factory. Earlier releases had no private folders, and `minimize` never had one on the caller's machine.
-- The copy is of the project as it is now, since the files most at risk are those that the snapshot lacks. Ignored and declared files are links, as they were in 0.4.0, but in real folders: `glob("**/*.csv")` did not follow 0.4.0's links to folders, and does enter the real ones.
-- `PYTHONPATH` and editable installs are led to the copy. Otherwise `__file__` would take the trial itself into the real project.
-- A run that 0.5.0 has already continued is tried too. Its own scratch files, which the ledger knows, and a log that only grows, do not count. Nor do `outputs`, which are how a user consents.
-- A pass is remembered with the names of the project's other files. The first design remembered it for good, but a problem that clears `*.csv` passes until the user adds one. A slow problem is tried once for each snapshot, since a trial holds up the peer's start.
+A plain isolated copy would not do, for two reasons, which had made isolation lose twice.
 
-**Options that lost.**
+| Objection | Answer, in `isolation/tidying.py` |
+|---|---|
+| A copy is never tidied, so a template that is filled in in place gives wrong scores, and so does data that a rare structure removes | Before each call, the files that evoring placed are put back to how the load left them. inotify says whether any has changed, and without it each is looked at. The changed version is kept, and so is every row that was appended |
+| A copy has no ignored files, and shares no `outputs` in the project | It has links to them, as in 0.4.0. An ignored folder is a real folder of links, so `glob("**/*.csv")` removes only links. Inputs of up to 32 MB are copied, so that `find -type f` sees them |
+| (New) `..` of a plain copy is the real folder above, where 0.4.0 had links | The copy lies three folders deep, among links to the neighbours |
+
+It is one file of 170 lines, and replaces 370. It is far less than the 1,000 lines of 0.4.0, since it leaves alone the files that calls add. Those stayed under 0.5.0 too, and an evaluation that reads an earlier one's scratch file still fails.
+
+**What it can still touch** is what 0.4.0 let it touch: outputs, a file that it writes in place through a link, anything by its full path, and the contents of a folder that is linked whole. Those are neighbours, and ignored folders that are hidden or have over 5,000 entries.
+
+**The design that lost: a trial and a guard.** It is whole in "List a shift that was missed once" (6fd57fa5). The problem was first run in a throwaway mirror of the project, on up to 20 structures, and refused if it changed or removed a file there.
+
+- A pass was remembered for good. But a problem that clears `*.csv` passes until the user adds one, so it was then remembered with the names of the project's files.
+- A problem that cleared `*.csv` for one structure in 160 passed, and deleted a file with exit status 0. So an audit hook raised just before Python, or an `rm` in a command, removed a file of the user's.
+- That still missed `find -delete`, native code, and any file that came after the peer had started, which looks like a scratch file.
+
+Each step watched more, and left another hole. It also refused runs that now simply go on.
+
+**Other options.**
 
 | Option | Why not |
 |---|---|
-| Always go on in a working copy | It has no neighbours and no ignored files, so a problem that reads `../data` or `.env` would stop |
-| Advise `isolated = true` | It spares the files, but a copy is never tidied, so a template that is filled in in place would give wrong scores |
-| Bring back the private folders for old runs | About 1,000 lines, kept only for old programs |
+| Hold the run when a file of its copy changes | It needs the same look as putting the file back, and stops a problem that worked |
 | Refuse every such run until the user vouches | Most problems write nothing, and people vouch without looking |
 | Plant decoys such as `x.csv` | A problem that reads `*.csv` would fail on them |
+| Hard links for large inputs, which `find -type f` would see | Making one changes the times of the user's file, so every peer would hash it again |
 
-**Rare structures.** A trial shows only what its evaluations do. A second model's problem cleared `*.csv` for one structure in 160, passed, and deleted a file with exit status 0. So `watch/guard.py` now raises in the audit hook, just before such a problem removes, replaces or truncates a file of the user's, or starts a command whose `rm` matches one. That evaluation is held even if the problem catches the error.
-Isolating every such run was weighed again, and lost: a rare structure that removes data from a copy would change later scores unseen, while the real folder is watched.
-
-**Limit.** The guard does not see what a program or native code does by itself, or a `rm` in a Python that the problem starts. It leaves alone files that come or change after the peer has started, since a program's scratch files look the same, and those of the snapshot, of which there is a copy.
-
-**Tests.** `tests/ring/test_private_folder_runs.py`, with the real 0.4.0 and 0.5.0.
+**Tests.** `tests/ring/test_private_folder_runs.py`, with the real 0.4.0 and 0.5.0, and `tests/host/test_tidied_copies.py`.

@@ -1,16 +1,16 @@
 """0.4.0 gave each evaluator a private copy of the project. Its runs must not harm the real one when they go on."""
 
+import json
 import os
 
 import pytest
 
-from evoring.evaluate.project.workspace import Workspace
 from evoring.model.files import load_run
 from evoring.results.trial import run_trial
 from tests.ring.harness import evoring
 
 PROBLEM = """\
-import glob, os
+import glob, os, shutil
 from pathlib import Path
 from evoring import Result
 
@@ -22,95 +22,127 @@ class Hill:
         return self.random(rng)
 
     def evaluate(self, structure, parents):
+        x = structure["x"]
         WORK
-        return Result(-structure["x"])
+        return Result(-x)
 """
 HARMFUL = """\
 deck = Path(__file__).with_name("deck.txt")
-        deck.write_text(deck.read_text().replace("X", str(structure["x"])))
-        for name in glob.glob(f"{deck.parent}/**/*.csv", recursive=True):
+        deck.write_text(deck.read_text().replace("X", str(x)))
+        x = float(deck.read_text().removeprefix("x = "))
+        for name in glob.glob(f"{deck.parent}/**/*.csv", recursive=True) + glob.glob("../*.csv"):
             os.remove(name)"""
 CLEARING = 'Path("scratch.tmp").write_text(str(structure)); [os.remove(name) for name in glob.glob("*.csv")]'
-SEARCH = '[problem]\nfactory = "hill:Hill"\nignore = ["private"]\n[islands]\ncount = 1\n[stop]\nevaluations = 20\n'
+SEARCH = """\
+[problem]
+factory = "hill:Hill"
+ignore = ["private"]
+{}
+[islands]
+count = 1
+[stop]
+evaluations = 20
+"""
 OLD, NEXT = "6b307f9d", "84282b87"
 RING = "--dir", "runs/default"
 
 
-def begun(folder, environment, work):
-    (folder / "private").mkdir(parents=True)
+def begun(folder, environment, work, settings=""):
+    for name in ("private", "out"):
+        (folder / name).mkdir(parents=True, exist_ok=True)
     (folder / "hill.py").write_text(PROBLEM.replace("WORK", work))
     (folder / "deck.txt").write_text("x = X")
-    (folder / "search.toml").write_text(SEARCH)
+    (folder / "search.toml").write_text(SEARCH.format(settings))
     evoring("run", "search.toml", "--peers", 1, env=environment, cwd=folder)
+    return load_run(folder / "runs/default/run.toml")
 
 
-def users_files(folder):
-    return {
-        path: path.read_bytes()
-        for path in folder.rglob("*")
-        if path.suffix in (".csv", ".txt") and "runs" not in path.parts
-    }
+def scores_are_right(*ring):
+    rows = json.loads(evoring("top", *ring, "-k", 100, "--json").stdout)["candidates"]
+    return len(rows) > 20 and all(row["fitness"] == -row["structure"]["x"] for row in rows)
 
 
 def test_no_command_lets_such_a_run_change_or_remove_a_file(tmp_path, release, monkeypatch):
-    begun(project := tmp_path / "project", release(OLD), HARMFUL)
+    begun(project := tmp_path / "work/project", release(OLD), HARMFUL)
     monkeypatch.chdir(project)
     monkeypatch.setenv("PYTHONPATH", str(project), prepend=os.pathsep)
-    for name in ("results.csv", "private/patients.csv"):
-        (project / name).write_text("irreplaceable")
-    before = users_files(project)
+    files = [project / name for name in ("results.csv", "private/patients.csv", "../beside.csv")]
+    for path in files:
+        path.write_text("irreplaceable")
     evoring("backup", *RING, "--out", tmp_path / "backup")
     evoring("restore", tmp_path / "backup", "--dir", tmp_path / "restored", "--peers", 1)
-    peer = "--id", 0, "--data", tmp_path / "peer", "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0"
     for command in (
         ("continue", *RING, "--evaluations", 40),
         ("run", "--dir", tmp_path / "restored"),
-        ("run", "--from", "runs/default", "--dir", tmp_path / "fork"),
+        ("continue", "--dir", tmp_path / "restored", "--evaluations", 40),
+        ("run", "search.toml", "--from", "runs/default", "--dir", tmp_path / "fork"),
         ("fork", tmp_path / "backup", "--out", tmp_path / "fork.toml"),
-        ("peer", "runs/default/run.toml", *peer),
         ("try", "search.toml"),
-        ("init", "search.toml", "--out", tmp_path / "new.toml"),
+        ("run", "search.toml", "--peers", 1, "--dir", tmp_path / "new"),
         ("reevaluate", *RING, "--evaluations", 10),
+        ("export", *RING, "--out", tmp_path / "export"),
     ):
-        said = evoring(*command, code=2).stderr
-        assert "changed deck.txt and removed private/patients.csv, results.csv" in said, command
-    evoring("export", *RING, "--out", tmp_path / "export", code=0)
-    assert users_files(project) == before
-
-    (project / "hill.py").write_text(PROBLEM.replace("WORK", "pass"))
-    evoring("update", *RING, "--same-fitness")
-    evoring("continue", *RING, "--evaluations", 40)
-    assert users_files(project) == before
+        evoring(*command)
+        assert [path.read_text() for path in (*files, project / "deck.txt")] == [*["irreplaceable"] * 3, "x = X"]
+    assert scores_are_right(*RING) and scores_are_right("--dir", tmp_path / "restored")
 
 
-def test_one_that_harms_nothing_goes_on_until_a_file_of_the_users_is_in_its_way(tmp_path, release, monkeypatch):
+def test_one_that_the_next_release_has_continued_spares_a_new_file(tmp_path, release, monkeypatch):
     begun(project := tmp_path / "project", release(OLD), CLEARING)
     monkeypatch.chdir(project)
     evoring("continue", *RING, "--evaluations", 40, env=release(NEXT))
     assert (project / "scratch.tmp").exists()
-    evoring("continue", *RING, "--evaluations", 60)
     (project / "results.csv").write_text("irreplaceable")
-    assert "it removed results.csv. " in evoring("continue", *RING, "--evaluations", 80, code=2).stderr
-    (project / "results.csv").rename(tmp_path / "results.csv")
     assert "The best candidate" in evoring("continue", *RING, "--evaluations", 80).stdout
+    assert (project / "results.csv").read_text() == "irreplaceable"
 
 
 @pytest.mark.parametrize(
     "deed",
     [
         '[os.remove(name) for name in glob.glob("*/*.csv")]',
-        '__import__("shutil").rmtree("out", ignore_errors=True)',
+        'shutil.rmtree("out", ignore_errors=True)',
         'os.system("rm -f out/*.csv")',
         'open("out/results.csv", "w").close()',
+        'os.system("find out -type f -delete")',
     ],
 )
-def test_what_the_trial_has_not_shown_is_stopped_as_it_happens(tmp_path, release, monkeypatch, deed):
-    work = f'Path("scratch.tmp").write_text("1"); os.remove("scratch.tmp"); "RARE" in os.environ and {deed}'
-    begun(project := tmp_path / "project", release(OLD), work)
-    (project / "out").mkdir()
+def test_what_only_a_rare_structure_does_removes_no_file(tmp_path, release, monkeypatch, deed):
+    run = begun(project := tmp_path / "project", release(OLD), f'"RARE" in os.environ and {deed}')
     (project / "out/results.csv").write_text("irreplaceable")
-    Workspace(run := load_run(project / "runs/default/run.toml")).close()
     monkeypatch.setenv("RARE", "1")
-    for attempt in run_trial(run, 3, 0, lambda attempt: None).attempts:
-        assert "about to remove or overwrite 'out/results.csv'" in attempt.error
+    assert [attempt.error for attempt in run_trial(run, 3, 0, lambda attempt: None).attempts] == [None] * 3
     assert (project / "out/results.csv").read_text() == "irreplaceable"
+
+
+def test_a_file_that_is_added_during_the_run_is_not_removed(tmp_path, release):
+    run = begun(project := tmp_path / "project", release(OLD), '[os.remove(name) for name in glob.glob("out/*.csv")]')
+    results, ended = project / "out/results.csv", []
+
+    def add_after_the_first(attempt):
+        if not ended:
+            results.write_text("irreplaceable")
+        ended.append(attempt)
+
+    run_trial(run, 10, 0, add_after_the_first)
+    assert len(ended) > 1 and results.read_text() == "irreplaceable"
+
+
+@pytest.mark.parametrize("noisy", ["true", "false"])
+def test_it_still_reads_and_writes_what_it_could(tmp_path, release, monkeypatch, noisy):
+    read = "private/a.txt", ".env", "data/b.txt", "../c.txt", "../near/d.txt", "../declared/e.txt"
+    for name in read:
+        (path := tmp_path / "work/project" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("1")
+    work = f"""x *= max(int(Path(name).read_text()) for name in {read})
+        assert os.popen("find data ../declared -type f").read().count(".txt") == 2
+        Path("models", str(x)).touch()"""
+    declared = f'noisy = {noisy}\ninputs = ["data", "../declared"]\noutputs = ["models/"]'
+    begun(project := tmp_path / "work/project", release(OLD), work, declared)
+    monkeypatch.chdir(project)
+    evoring("continue", *RING, "--evaluations", 60)
+    assert scores_are_right(*RING) and len(os.listdir("models")) >= 60
+    assert not (project / "evoring-work-left").exists()
+
+    (project / "../near/d.txt").write_text("2")
+    assert "near/d.txt" in evoring("continue", *RING, "--evaluations", 80, code=2).stderr

@@ -7,12 +7,13 @@ from msgspec.structs import replace
 from evoring.cli.reading import with_record_of_split
 from evoring.evaluate.project import snapshot
 from evoring.evaluate.project.ignores import with_later_ignores
+from evoring.evaluate.project.old_problems import tidied_like_its_kin
 from evoring.evaluate.project.updates import latest, operator_key, with_packages
 from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search, refuse_existing, settings_in, write_run
-from evoring.model.search import Fork, Run, Search
+from evoring.model.search import Run, Search
 from evoring.system.terminal import say, warn
 
 
@@ -60,16 +61,15 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
     if old and not file and old.problem.has_project:  # the snapshot is of today's project, and the settings are old
         search = replace(search, problem=with_later_ignores(old, latest(old).project.files).problem)
         if old.problem.noisy and not may_isolate(old):
-            search = replace(search, problem=replace(search.problem, isolated=bool(search.problem.isolated)))
+            search = replace(search, problem=replace(search.problem, isolated=search.problem.isolated or False))
     search = replace(search, problem=with_record_of_split(search.problem, old))
     run = snapshot.with_snapshot(create_run(search, peers, {}), old=old)
+    run = tidied_like_its_kin(run, old)
     if run.problem.has_project:
         try:
             run = replace(run, operator=operator_key().public_key().public_bytes_raw().hex())
         except InvalidInput as error:
             warn(f"{error}. So `evoring update` cannot change this run's code")
-    if old:  # it decides whether the problem is first tried in a copy
-        run = replace(run, fork=Fork(old.run_id, format_at_init=old.format_at_init))
     run = with_reference(run, say, may_isolate(run))
     run = with_baseline(run)
     if run.problem.has_project:  # for a fork to compare; `join` demands only those that an evaluation has imported

@@ -9,6 +9,7 @@ from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
 from evoring.cli.target import Json
+from evoring.evaluate.project.old_problems import tidied_like_its_kin
 from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.evaluate.project.workspace import may_isolate
 from evoring.host.footprint import describe, with_fitted
@@ -44,6 +45,7 @@ def trial(
     """
     search = load_search(search_file) if search_file else Search()
     run = with_snapshot(create_run(search, local_peers(search) if peers is None else peers, {}))
+    run = tidied_like_its_kin(run)
     found = run_trial(run, count, seed, (lambda _: None) if json else _show, may_isolate(run))
     print_json(found) if json else say(_summary(found, run, settings_in(search_file)))
     if failed := [attempt for attempt in found.attempts if attempt.error]:

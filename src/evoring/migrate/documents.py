@@ -18,6 +18,7 @@ def upgrade_search(document: Document) -> None:
 def upgrade_run(document: Document) -> None:
     """A run file that is written again gets the present `format`, and keeps its `format_at_init`."""
     upgrade_search(document)
+    _keep_private_folders(document)
     if isinstance(reference := document.get("reference"), dict):
         for guess in ("unread", "all_files", "nearby"):  # 0.3.0 guessed these from the problem's source
             reference.pop(guess, None)
@@ -78,9 +79,13 @@ def could_be_isolated(format_at_init: int) -> bool:
     return format_at_init > 5
 
 
-def began_in_private_folders(format_at_init: int) -> bool:
-    """Only 0.4.0 gave each evaluator a private copy of a run's snapshot, and undid what it did there."""
-    return format_at_init == 4
+def _keep_private_folders(document: Document) -> None:
+    """Only 0.4.0 gave each evaluator a private copy of a run's snapshot, and undid what it did there.
 
-
-BEGAN_IN_PRIVATE_FOLDERS = "began under evoring 0.4.0, which gave it a private copy of the project"
+    The caller of `minimize` has always had its function work in the real folder.
+    """
+    match document:
+        case {"problem": {"factory": str(factory)} as problem} if not factory.startswith("evoring.optimize."):
+            began = (each.get("format_at_init") for each in (document, document.get("fork")) if isinstance(each, dict))
+            if 4 in began and document.get("snapshot") and factory != "evoring.pitch:PitchProblem":
+                problem.setdefault("isolated", "tidied")

@@ -3,7 +3,7 @@
 import math
 import os
 from collections.abc import Mapping
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Final, Literal
 
 import msgspec
 from msgspec import Meta, field
@@ -29,6 +29,7 @@ Objectives = Annotated[
 ]
 Grid = Annotated[tuple[Count, ...], Meta(max_length=limits.NICHE_SIDES)]
 FOUNDERS = 8
+TIDIED: Final = "tidied"
 PITCH_READER = 3  # the rules by which a new run reads flight logs
 PITCH = "pitch problem"  # a key in the identity of that problem and of its subclasses
 
@@ -56,7 +57,8 @@ class ProblemSettings(Section, frozen=True):
     # with scratch files take no turns. It is off since a copy costs disk, and shares no `outputs` in the project.
     # Unset, `init` turns it on for a noisy problem that starts programs, and a later first program holds the run.
     # Turn it on if evaluations take turns. See journal/isolation.md.
-    isolated: bool | None = None
+    # "tidied" is for a problem that counts on a private folder; see `evaluate.isolation.tidying`.
+    isolated: bool | Literal["tidied"] | None = None
     threads: Annotated[int, Meta(ge=1, le=4096)] = 1  # of BLAS and OpenMP, in each evaluator
     # On, two evaluations of one structure may differ, and machines are compared only by their hashes. That lets such a
     # function run at all, and `minimize` then repeats its leaders, for a true loss about 30% lower. It is off since

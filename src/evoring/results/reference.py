@@ -36,7 +36,7 @@ WEIGHTS_BYTES = 256_000
 def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None, may_isolate: bool = False) -> Run:
     """Raises InvalidInput if the problem cannot be loaded, or is noisy and does not say so."""
     require_a_copy(run)
-    is_isolated = run.problem.isolated and run.problem.has_project
+    is_isolated = run.problem.isolated is True and run.problem.has_project
     with traces_in(run.problem) if may_isolate or is_isolated else nullcontext(Traces()) as traces:
         tried, lines, starts_programs = _try(run, may_isolate)
     if starts_programs:

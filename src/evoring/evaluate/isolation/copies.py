@@ -6,6 +6,7 @@ killed, a janitor does. If both are, as by a power cut, the next owner of that p
 
 import fcntl
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -17,11 +18,12 @@ from typing import BinaryIO
 
 from evoring.evaluate.isolation import leftovers
 from evoring.evaluate.isolation.leftovers import LEFT, LOCK, PREFIX
+from evoring.evaluate.isolation.tidying import place_of
 from evoring.evaluate.project import snapshot
 from evoring.evaluate.project.contents import digest, some_of
 from evoring.evaluate.project.plan import ADDED, Layout, Plan
 from evoring.model.errors import InvalidInput
-from evoring.model.search import Run, stays_inside
+from evoring.model.search import TIDIED, Run, stays_inside
 
 JANITOR_S = 5.0  # that an owner waits for it, if workers were still there
 # It is a shell until it is needed, which saves each peer the memory of a Python. Slurm signals every process of a job.
@@ -40,7 +42,9 @@ class Copies:
         for old in filter(leftovers.is_own_folder, place.glob(f"{owner}-*")):
             if old.name.count("-") == owner.count("-") + 2:
                 leftovers.retire(old, self._left)
-        for name in (each for each in problem.outputs if not inside((each,))):
+        is_tidied = problem.isolated == TIDIED
+        self._inner = place_of(project) if is_tidied else "."
+        for name in (each for each in problem.outputs if is_tidied or not inside((each,))):
             os.makedirs(problem.path_of(os.path.dirname(name)), exist_ok=True)
         links = users_links(run)
         inputs = copied_inputs(run)
@@ -51,12 +55,14 @@ class Copies:
         homes = tuple(map(os.fsencode, {project, problem.path_of(".")})) * _is_here(run)
         left_out = (*run.project.left_out, *map(os.path.normpath, problem.ignore))
         paths = os.fsencode(project), bytes(store.resolve()), bytes(self._records)
-        lies_apart = bool(homes) and place == own != Path(tempfile.gettempdir()).resolve()
+        lies_apart = bool(homes) and not is_tidied and place == own != Path(tempfile.gettempdir()).resolve()
         layout, private = Layout(homes, inputs, links, lies_apart), run.project.private
         self.plan = Plan(run.snapshot, run.project.inputs, *paths, files, left_out, copies=layout, private=private)
 
     def written(self) -> list[str]:
-        return leftovers.written_in(self._records)
+        found = leftovers.written_in(self._records)
+        names = (re.sub("^changed/", "tree/", each) if self._inner != "." else each for each in found)
+        return sorted({os.path.relpath(each, self._inner) for each in names})
 
     def release(self) -> None:
         """The janitor retires them once their workers have left."""
@@ -104,7 +110,7 @@ def users_links(run: Run) -> dict[str, bytes]:
 
 def copied_inputs(run: Run) -> tuple[str, ...]:
     links = users_links(run)
-    return tuple(name for name in inside(run.problem.inputs) if name not in links)
+    return tuple(name for name in inside(run.problem.inputs) if name not in links and run.problem.isolated != TIDIED)
 
 
 def _from(link: str, target: str, project: str) -> str:
@@ -133,7 +139,7 @@ def _place(run: Run) -> Path | None:
 
 def require_a_place(run: Run) -> None:
     above = os.path.dirname(os.path.realpath(run.problem.path_of(".")))
-    if (needs := list(_paths_above(run))) and not os.access(above, os.W_OK):
+    if run.problem.isolated != TIDIED and (needs := list(_paths_above(run))) and not os.access(above, os.W_OK):
         raise InvalidInput(
             f"the problem uses {some_of(needs)}, so its isolated copies must lie beside the project, but {above} is "
             "not writable. Give those paths in full"

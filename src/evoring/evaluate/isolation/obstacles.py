@@ -20,7 +20,7 @@ _HEAD_BYTES = 8192  # a file with a zero among these is no text
 
 def require_a_copy(run: Run) -> None:
     """Raises InvalidInput if the run is isolated, and no copy would do."""
-    if run.problem.isolated and run.problem.has_project and (found := list(obstacles(run))):
+    if run.problem.isolated is True and run.problem.has_project and (found := list(obstacles(run))):
         raise InvalidInput(f"the problem cannot be isolated, since {'. Also, '.join(found)}")
 
 

@@ -9,7 +9,7 @@ import fnmatch
 import itertools
 import os
 import stat
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -17,6 +17,7 @@ import msgspec
 from evoring.evaluate.isolation import copying, leftovers
 from evoring.evaluate.isolation.lacking import LackingFiles
 from evoring.evaluate.isolation.stale import StaleOutputs
+from evoring.evaluate.isolation.tidying import Tidier
 from evoring.evaluate.project.plan import Plan
 from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.audit import Unwatched, Use
@@ -24,7 +25,7 @@ from evoring.evaluate.watch.ledger import Ledger
 from evoring.evaluate.watch.names import HIDDEN
 from evoring.evaluate.watch.working_folder import HELD, STALE, Kind, Verdict, WorkingFolder
 from evoring.model.errors import InvalidInput
-from evoring.model.search import ProblemSettings
+from evoring.model.search import TIDIED, ProblemSettings
 
 _LEFT_OUT = (
     "the problem reads {}, which the snapshot leaves out, and so its isolated copy lacks. List it in `inputs` under "
@@ -50,9 +51,11 @@ class OwnCopy(WorkingFolder):
         assert plan.copies
         self._plan, self._homes = plan, tuple(map(os.fsdecode, plan.copies.homes))
         try:
-            self.path = str(_take(settings, plan, Path(os.fsdecode(plan.ledger))))
+            self.root = _take(settings, plan, Path(os.fsdecode(plan.ledger)))
+            self._tidier = Tidier(settings, plan, self.root) if settings.isolated == TIDIED else None
         except OSError as error:
             raise InvalidInput(f"cannot make an evaluator's copy of the project: {error}") from None
+        self.path = self._tidier.path if self._tidier else str(self.root)
         self._inside, self._pid = f"{self.path}/", os.getpid()
         self._above = (f"{os.path.dirname(self.path)}/",) * plan.copies.lies_apart
         self._stale = StaleOutputs(self.path, plan, ledger := Ledger(os.fsdecode(plan.ledger)))
@@ -64,14 +67,20 @@ class OwnCopy(WorkingFolder):
         audit.listen_to_stat(self._note_look)
 
     def begin(self, kind: Kind, subject: bytes) -> None:
+        if self._tidier:
+            with audit.paused():
+                self._tidier.tidy()
         self._kind = kind
         self._stale.begin_call()
+
+    def real(self, path: str) -> str:
+        return self._tidier.real(path) if self._tidier else path
 
     def note(self, use: Use, path: str) -> None:
         self.runs_programs |= use is Use.RUN
         if path.startswith(self._inside):
             name = path.removeprefix(self._inside)
-            if self._kind and os.getpid() == self._pid:
+            if self._kind and os.getpid() == self._pid and not (self._tidier and path in self._tidier.sources):
                 self._stale.note(use, name)
                 self._lacking.note(use, name)
         elif path.startswith(self._above) and not HIDDEN.search(name := os.path.relpath(path, self.path)):
@@ -79,7 +88,7 @@ class OwnCopy(WorkingFolder):
                 self._held_for = _ABOVE.format(_printable(name))
         elif path in self._rewritten and use in (Use.READ, Use.PASS, Use.MENTION):
             self._held_for = _REWRITTEN.format(_printable(path))
-        elif use not in (Use.QUOTE, Use.MAKE):
+        elif use not in (Use.QUOTE, Use.MAKE) and not self._tidier:
             for home in self._homes:
                 if path == home or (path.startswith(f"{home}/") and path[len(home) + 1 :] in self._plan.files):
                     self._held_for = _BYPASSED.format(_printable(path))
@@ -109,6 +118,9 @@ class OwnCopy(WorkingFolder):
             return None
         kind, self._kind, lacking = self._kind, None, self._lacking.end_call(has_failed)
         stale = self._stale.end_call(kind is Kind.EVALUATION)
+        if kind is Kind.LOAD and self._tidier:
+            with audit.paused():
+                self._tidier.keep_as_loaded()
         if kind is Kind.LOAD:
             self._rewritten = {path for path, before in self._before_load.items() if _is_rewritten(path, before)}
         if self._held_for:
@@ -160,11 +172,15 @@ def _make(settings: ProblemSettings, plan: Plan, draft: Path, record: Path) -> N
     leftovers.remove_draft(draft)
     draft.mkdir(0o700)
     try:
-        files = {name: entry for name, entry in plan.files.items() if not (links and copying.is_under(name, links))}
-        copying.copy_files(Path(os.fsdecode(plan.store)), files, draft)
-        copying.copy_inputs(settings, inputs, draft)
-        copying.make_links(links, draft)
-        copying.require_inputs(settings, inputs, plan.inputs, draft)
+        if settings.isolated == TIDIED:
+            with closing(Tidier(settings, plan, draft)) as tidier:
+                files = {os.path.relpath(f"{tidier.path}/{name}", draft): each for name, each in plan.files.items()}
+        else:
+            files = {name: each for name, each in plan.files.items() if not (links and copying.is_under(name, links))}
+            copying.copy_files(Path(os.fsdecode(plan.store)), files, draft)
+            copying.copy_inputs(settings, inputs, draft)
+            copying.make_links(links, draft)
+            copying.require_inputs(settings, inputs, plan.inputs, draft)
         names = {path: path.relative_to(draft) for path in leftovers.files_in(draft)}
         placed = {bytes(n): (leftovers.identity_of(path), files.get(str(n), "")) for path, n in names.items()}
         record.write_bytes(msgspec.msgpack.encode(placed))

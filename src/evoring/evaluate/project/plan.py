@@ -34,7 +34,6 @@ class Plan(msgspec.Struct, frozen=True):
     lasting_ledger: bytes = b""  # for what must outlast the cache
     copies: Layout | None = None  # of an isolated run. `ledger` then has their records, and `files` has folders
     private: Digests = {}  # pinned like `files`, though the store lacks them
-    guards_before_ns: int = 0  # if the problem once had a private folder: older files than this are the user's
     program_mark: bytes = b""  # if the first program holds the run: the file that tells of one; see `watch.starts`
 
     def leaves_out(self, name: str) -> bool:

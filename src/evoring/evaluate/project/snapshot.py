@@ -65,7 +65,7 @@ def with_snapshot(run: Run, added: Mapping[str, Path] | None = None, old: Run | 
     except OSError as error:
         raise InvalidInput(f"cannot take the run's snapshot: {error.strerror}: {error.filename}") from None
     taken = replace(run, snapshot=name_of(snapshot), project=snapshot, folder=folder)
-    return with_links(taken) if settings.isolated else taken
+    return with_links(taken) if settings.isolated is True else taken
 
 
 def links_in(run: Run) -> dict[str, str]:

@@ -9,7 +9,6 @@ import glob
 import itertools
 import os
 import tempfile
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -17,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from evoring.evaluate.isolation.copies import Copies
-from evoring.evaluate.project import old_problems, snapshot, working_copy
+from evoring.evaluate.project import snapshot, working_copy
 from evoring.evaluate.project.contents import Digests, differing, digest, own_cache, some_of, variable_digest
 from evoring.evaluate.project.plan import ADDED, VARIABLE, Plan
 from evoring.evaluate.project.privacy import lack_in_words
@@ -89,13 +88,10 @@ class Workspace:
         files = {name: entry for name, entry in entries.items() if entry}
         folder = os.path.realpath(run.problem.path_of("."))
         is_the_project, lasting = self._is_the_project(folder, files), b""
-        guards_before_ns = 0
-        if is_the_project or (place := self._place_for_a_copy(folder, data)) == folder:
-            guards_before_ns = old_problems.require_harmless(run, store, products_of) * time.time_ns()
         if is_the_project and data:
             lasting = os.fsencode(remember_the_project(run, store))
         if not is_the_project:
-            folder = place
+            folder = self._place_for_a_copy(folder, data)
             working_copy.fill(Path(folder), store, entries, run.run_id, self._held)
         read = run.project.private.keys() & run.reference.files.keys()
         if lacking := sorted(name for name in read if not os.path.exists(f"{folder}/{name}")):
@@ -114,7 +110,7 @@ class Workspace:
         plan = Plan(run.snapshot, run.project.inputs, *paths, files, left_out, lasting)
         if data and may_isolate(run):
             plan = msgspec.structs.replace(plan, program_mark=os.fsencode(f"{self._temporary()}/starts"))
-        return msgspec.structs.replace(plan, private=run.project.private, guards_before_ns=guards_before_ns)
+        return msgspec.structs.replace(plan, private=run.project.private)
 
     def _is_the_project(self, folder: str, files: Digests) -> bool:
         """Once it has been, it stays so through every edit."""

@@ -175,9 +175,12 @@ def import_from_copy(copy: str, *homes: str) -> Callable[[str], str]:
     """Gives what leads a path from the project into the copy. Its modules have no bytecode, for the reason above."""
     from importlib import machinery
 
+    def is_own(path: str) -> bool:
+        return f"{os.path.realpath(path)}/".startswith(f"{copy}/")
+
     def moved(path: str) -> str:
         places = (copy + path[len(home) :] for home in homes if f"{path}/".startswith(f"{home}/"))
-        return next(filter(os.path.exists, places), path)
+        return next((each for each in places if os.path.exists(each) and is_own(each)), path)
 
     def get_code(loader: Any, module: str) -> Any:
         source = moved(os.path.abspath(path := loader.get_filename(module)))
@@ -188,6 +191,8 @@ def import_from_copy(copy: str, *homes: str) -> Callable[[str], str]:
     plain_get_code = machinery.SourceFileLoader.get_code
     machinery.SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]
     sys.path[:] = map(moved, sys.path)
+    for hook in [module for name, module in sys.modules.items() if name.startswith("__editable__")]:  # setuptools'
+        getattr(hook, "MAPPING", {}).update({name: moved(path) for name, path in getattr(hook, "MAPPING", {}).items()})
     return moved
 
 

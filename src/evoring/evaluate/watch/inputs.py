@@ -33,7 +33,6 @@ from evoring.evaluate.watch.audit import Use
 from evoring.evaluate.watch.declared import Declared
 from evoring.evaluate.watch.fingerprints import VOLATILE, fingerprint, last_states, versions
 from evoring.evaluate.watch.fingerprints import Fingerprints as Fingerprints
-from evoring.evaluate.watch.guard import GuardedProject
 from evoring.evaluate.watch.names import HIDDEN, Names, above
 from evoring.evaluate.watch.project import Project
 from evoring.evaluate.watch.scripts import Scripts, changed_since_read
@@ -98,11 +97,11 @@ class Inputs:
         self._runs_programs = self._has_news = False
         self._began_ns = self._load_began_ns = file_clock_ns()
         copy = OwnCopy(settings, plan) if plan.copies else None
-        self._files = Names(settings, plan, copy.path if copy else "")
+        self._files = Names(settings, plan, str(copy.root) if copy else "")
+        self._real = copy.real if copy else str
         self._declared = Declared(settings, plan, self._note_declared)
         os.chdir(folder := copy.path if copy else os.fsdecode(plan.project) or self._project)
-        watch = GuardedProject if plan.guards_before_ns else Project
-        self.project: WorkingFolder | None = copy or (watch(settings, plan) if plan.project else None)
+        self.project: WorkingFolder | None = copy or (Project(settings, plan) if plan.project else None)
         self._ledger = (os.path.join(os.fsdecode(plan.ledger), ""),) * bool(plan.ledger)  # each import asks it
         self._foreign: list[str] = []
         self._declared.look()
@@ -367,6 +366,7 @@ class Inputs:
             return
         if self.project and not (starts.serves_an_import() if use is Use.RUN else audit.is_installed(path)):
             self.project.note(_or_a_quote(use, path, audit.is_chosen), path)
+        path = self._real(path)
         if use is Use.MAKE:
             name = os.path.isfile(path) and self._files.name_of(path)  # so a shell sends its output there
             if name and name not in self.states and name not in self._expected:
@@ -392,6 +392,7 @@ class Inputs:
         if self.project:
             self.project.note_fork()
             self.project.note(_or_a_quote(use, path, lambda _: is_chosen), path)
+        path = self._real(path)
         if (
             (name := self._files.name_of(path)) in self.states
             and (state := state_of(path))

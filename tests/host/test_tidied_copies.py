@@ -1,0 +1,66 @@
+"""What a tidied copy puts back, and what it keeps."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from evoring.evaluate.isolation import tidying
+from evoring.evaluate.project.plan import Plan
+from evoring.evaluate.watch.inotify import Watch
+from evoring.model.search import ProblemSettings
+
+FILES = {"deck.txt": "x = X", "parts/wing.txt": "wing", "log.txt": "head\n"}
+
+
+@pytest.fixture(params=["watched", "blind"])
+def tidier(request, tmp_path, monkeypatch):
+    if request.param == "blind":
+        monkeypatch.setattr(Watch, "changes", lambda self: None)
+    monkeypatch.setattr(tidying, "COPIED_INPUT_BYTES", 0)
+    for folder, files in (("store", FILES), ("project", FILES | {"private/a.csv": "mine", "data/b.csv": "mine"})):
+        for name, text in files.items():
+            (path := tmp_path / folder / name).parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(text)
+    paths = (bytes(tmp_path / name) for name in ("project", "store", "."))
+    plan = Plan("", {}, *paths, dict.fromkeys(FILES, "digest") | {"parts": ""}, ("private",))
+    settings = ProblemSettings(directory=str(tmp_path / "project"), inputs=("data",))
+    monkeypatch.chdir((made := tidying.Tidier(settings, plan, tmp_path / ".evoring-work-0")).path)
+    yield made
+    made.close()
+
+
+def kept(tmp_path, name):
+    (path,) = (tmp_path / ".evoring-work-0/changed").rglob(name)
+    return path.read_text()
+
+
+def test_what_a_call_removes_or_changes_is_put_back(tidier, tmp_path):
+    for _ in range(2):
+        Path("deck.txt").write_text("x = 1")
+        for name in ("parts", "private", "data"):
+            shutil.rmtree(name)
+        os.symlink(tmp_path / "project/private", "parts")
+        tidier.tidy()
+        assert {name: Path(name).read_text() for name in FILES} == FILES
+        assert Path("private/a.csv").read_text() == Path("data/b.csv").read_text() == "mine"
+        assert os.listdir(tmp_path / "project/private") == ["a.csv"]
+    assert kept(tmp_path, "deck.txt") == "x = 1"
+
+
+def test_no_row_of_a_log_is_lost(tidier, tmp_path):
+    with open("log.txt", "a", buffering=1) as log:
+        for row in "ab":
+            print(row, file=log)
+            tidier.tidy()
+    assert (Path("log.txt").read_text(), kept(tmp_path, "log.txt")) == ("head\n", "a\nb\n")
+
+
+def test_what_the_load_has_done_stays(tidier):
+    Path("deck.txt").write_text("y = X")
+    os.remove("log.txt")
+    tidier.keep_as_loaded()
+    Path("deck.txt").write_text("y = 1")
+    tidier.tidy()
+    assert Path("deck.txt").read_text() == "y = X" and not os.path.exists("log.txt")
