@@ -3,6 +3,7 @@
 import functools
 import mmap
 import random
+import time
 import warnings
 from contextlib import suppress
 from random import SystemRandom
@@ -99,3 +100,69 @@ def test_a_search_for_a_low_peak_of_memory_resumes_if_that_is_measured():
     options = {"objectives": ["loss", "peak"], "measured": ["peak"], "workers": 1, "version": "1", "dir": "a"}
     minimize(lambda size: (size, max(size, 500)), evoring.Int(1, 99), evaluations=4, **options)
     assert minimize(lambda size: (size, max(size, 100)), evoring.Int(1, 99), evaluations=8, **options).evaluations == 8
+
+
+def slowly_shifting(has_shifted):
+    """Too slow for a whole baseline before the first results, as any function is on a crowded machine."""
+    shared = mmap.mmap(-1, 1)
+
+    def loss(x):
+        time.sleep(0.11 * (not shared[0]))
+        score = SystemRandom().gauss(-50 * shared[0])
+        shared[0] |= has_shifted(x)
+        return score
+
+    return loss
+
+
+SHORT = {**NOISY, "workers": 1, "evaluations": 6, "points": [each / 8 for each in range(1, 7)]}
+
+
+def test_a_shift_ends_a_call_that_is_too_short_for_a_baseline():
+    with pytest.raises(InvalidInput, match=r"changed during the search: .* flagged"):
+        minimize(slowly_shifting(lambda x: x == 4 / 8), Float(0, 1), reevaluations=0, **SHORT)
+
+
+def test_a_shift_during_the_repeats_after_such_a_call_ends_it(tmp_path):
+    def is_repeated(x):
+        with (tmp_path / f"seen-{x}").open("a") as file:
+            return x > 1 / 8 and not is_a_draw() and file.write("x") and file.tell() > 1
+
+    with pytest.raises(InvalidInput, match=r"no repeat counts.*has shifted"):
+        minimize(slowly_shifting(is_repeated), Float(0, 1), reevaluations=12, **SHORT)
+
+
+def test_no_result_is_older_than_the_first_draws():
+    """The first evaluation of the second point reads before the shift, and ends after the first point's draws."""
+    shared = mmap.mmap(-1, 3)
+
+    def loss(x):
+        score = SystemRandom().gauss(-50 * shared[0])
+        if x == 2 / 8 and not shared[0]:
+            shared[0] = 1
+            while not shared[1]:
+                time.sleep(0.01)
+        while not shared[0]:
+            time.sleep(0.01)
+        shared[1] |= x == 3 / 8
+        return score
+
+    with pytest.warns(UserWarning, match="no leader"):
+        top = minimize(loss, Float(0, 1), reevaluations=0, **SHORT | {"workers": 2}).top
+    assert len(top) == 6 and top[-1].fitness < -25
+
+
+def test_a_call_says_that_its_last_results_could_not_be_tested(capfd):
+    shared = mmap.mmap(-1, 1)
+
+    def loss(x):
+        shared[0] |= x == 4 / 8
+        if shared[0] and is_a_draw():
+            raise evoring.Infeasible
+        return SystemRandom().random()
+
+    with pytest.warns(UserWarning, match="no leader"):
+        minimize(around(0), Float(0, 1), reevaluations=0, dir="sound", **SHORT)
+        assert "no test for a shift" not in capfd.readouterr().err
+        minimize(loss, Float(0, 1), reevaluations=0, **SHORT)
+    assert "no test for a shift could follow" in capfd.readouterr().err

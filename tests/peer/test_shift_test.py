@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from evoring.evaluate.checks.noise import FEWEST, MOST, affordable_draws
-from evoring.evaluate.checks.shift_test import FIRM, ShiftTest
+from evoring.evaluate.checks.shift_test import FEW, FIRM, ShiftTest, begin_test
 from evoring.model.baseline import Baseline, Flagged
 from evoring.model.search import ProblemSettings, StopRules
 from studies import shifts as model
@@ -82,3 +82,15 @@ def test_baselines_merge_alike_in_any_order():
     parts = Baseline("1", 2.0, draws=((1.0,),), flagged=(again,)), Baseline("2", 3.0), Baseline(flagged=(first, other))
     merged = {one.merged(two).merged(three) for one, two, three in itertools.permutations(parts)}
     assert merged == {Baseline("1", 2.0, draws=((1.0,),), flagged=(first, other))}
+
+
+def test_a_few_draws_show_a_large_shift_and_cost_a_sound_machine_under_two():
+    def tested(shift, rng):
+        test = begin_test([(rng.gauss(),) for _ in range(FEW)], ProblemSettings(noisy=True), FIRM)
+        while test.is_open:
+            test.add((rng.gauss(shift),))
+        return test
+
+    sound = [tested(0, Random(seed)) for seed in range(2000)]
+    assert not any(each.shift for each in sound) and statistics.mean(len(each.draws) for each in sound) < 2
+    assert sum(bool(tested(shift, Random(seed)).shift) for seed in range(100) for shift in (-6, 6)) >= 198

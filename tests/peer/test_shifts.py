@@ -6,7 +6,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from evoring.evaluate.checks.noise import ENOUGH
+from evoring.evaluate.checks.noise import ENOUGH, FEWEST
+from evoring.evaluate.checks.shift_test import FEW
 from evoring.model.baseline import Baseline
 from evoring.proving.faults import Join, Kill, Partition
 from evoring.proving.history import Evaluation
@@ -105,3 +106,15 @@ def test_a_baseline_with_nothing_to_test_holds_nothing_up(ring, monkeypatch):
     monkeypatch.setattr(stage, "with_baseline", lambda reference, *_: replace(reference, baseline=baseline))
     run, stopped = ring(lambda *_: 0, peers=1, duration_s=5)
     assert evaluations(run, 0) and events(run, "finished") and not stopped
+
+
+@pytest.mark.parametrize(("cost_s", "shifts_after", "rounds"), [(3, 12, 20), (3, 100, 400), (20, 20, 50)])
+def test_a_shift_before_the_baseline_is_complete_holds_its_machine(noisy, old_run, cost_s, shifts_after, rounds):
+    options = {"peers": 1, "slots": 1, "cost_s": cost_s, "duration_s": rounds * cost_s, "finish_within_s": 100 * cost_s}
+    _, stopped = noisy(lambda _, time: 10 * (time > shifts_after * cost_s), **options)
+    assert stopped == {0}
+
+
+def test_a_sound_run_that_is_too_short_for_a_baseline_makes_few_draws(noisy, old_run):
+    run, stopped = noisy(lambda *_: 0, peers=1, slots=1, cost_s=3, duration_s=60, finish_within_s=200)
+    assert not stopped and events(run, "finished") and FEW < max(noisy.calls.values()) < FEWEST

@@ -14,16 +14,18 @@ import time
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import reduce
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from evoring.client import Client, dashboard_link
+from evoring.evaluate.checks.baselines import first_draws
 from evoring.evaluate.checks.clashes import CLASH, IF_NOISY, REMEDY
-from evoring.evaluate.checks.memory import baseline_of
+from evoring.evaluate.checks.memory import baseline_of, recall
 from evoring.evaluate.checks.shifts import FLAGGED, SHIFTED
-from evoring.evaluate.checks.state import ADVICE, DIFFERS
+from evoring.evaluate.checks.state import ADVICE, DIFFERS, Tested
 from evoring.evaluate.project.contents import file_clock_ns, some_of
 from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.evaluate.workers.probe import check_identity
@@ -33,6 +35,7 @@ from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
 from evoring.launch.supervisor import STOP_SIGNALS, Plan, Supervisor
+from evoring.model.baseline import Baseline
 from evoring.model.candidate import structure_id
 from evoring.model.causes import cause_of
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NoRoom, NotFound, Unsure
@@ -242,6 +245,8 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
         with ring.connect(gathered.PATIENCE_S) as client:
             if gathered.is_needed(folder, client):
                 gathered.gather(client, folder, _note, lambda: keeping.of_folder(folder))
+    if run.problem.noisy and any(recall(each, Tested).unchecked for each in folder.all_data()):
+        _note("no test for a shift could follow the last results, so a change of the function may have gone unseen")
 
 
 def _has_finished(folder: RingFolder, run: Run, request: Request) -> bool:
@@ -274,7 +279,8 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
     if (saved := outcome.saved_ranking(folder, result.evaluations)) is None or saved.budget != budget:
         _let_caller_interrupt()
         _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")
-        run = run.with_baseline(baseline)
+        drafts = (first_draws(recall(each, Tested).draft) for each in folder.all_data())
+        run = run.with_baseline(baseline if baseline.structure else reduce(Baseline.merged, drafts, baseline))
         ranking = reevaluate(run, result.top, budget, request.workers, _ignore)
         _require_unchanged(read)
         _note_failed_repeats(ranking)

@@ -13,7 +13,7 @@ from evoring.evaluate.checks import noise
 from evoring.evaluate.checks.baselines import MISSES, without_draws
 from evoring.evaluate.checks.noise import Noise
 from evoring.evaluate.checks.reproduction import Subject
-from evoring.evaluate.checks.shift_test import FIRM, Draw, Shift, ShiftTest
+from evoring.evaluate.checks.shift_test import FEW, FIRM, Draw, Shift, begin_test
 from evoring.evaluate.checks.shifts import SHARE
 from evoring.evaluate.problem import is_close
 from evoring.evaluate.project.workspace import Workspace
@@ -78,11 +78,12 @@ def shift_in(evaluate: Evaluator, workers: int, problem: ProblemSettings, baseli
     """Draws that fail show none."""
     if not baseline.draws:
         return None
-    test = ShiftTest(baseline.draws, problem, FIRM * (baseline.seconds < SLOW_REFERENCE_S))
+    test = begin_test(baseline.draws, problem, FIRM * (baseline.seconds < SLOW_REFERENCE_S))
     structure, misses = msgspec.json.decode(baseline.structure), 0
     while test.is_open and misses < MISSES:
         for output in evaluate([(structure_id(structure), structure)] * min(workers, AT_ONCE)):
             misses = 0 if isinstance(output, Evaluated) else misses + 1
             if isinstance(output, Evaluated) and test.is_open:
                 test.add(noise.scores_of(output.record))
-    return test.shift
+    may_be_cached = len(baseline.draws) <= FEW and len(set(test.draws)) <= workers  # no peer has looked into that
+    return None if may_be_cached else test.shift

@@ -2,10 +2,12 @@
 
 Only the lowest peer that is up draws one, so that machines which differ never share a baseline. If the run can afford
 all draws at once, they come before that peer's first results, which are then made again: none is older than the
-baseline. Otherwise they are spread over the ring's first few hundred evaluations.
+baseline. Otherwise only the first `FEW` do, or follow those results if they are slow, and the rest are spread over the
+ring's first few hundred evaluations. Those few then stand in for the baseline, until they have vouched for it.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
@@ -14,6 +16,7 @@ from msgspec.structs import replace
 from evoring.evaluate.checks import noise
 from evoring.evaluate.checks.noise import FEWEST, Noise
 from evoring.evaluate.checks.reproduction import Subject
+from evoring.evaluate.checks.shift_test import FEW
 from evoring.evaluate.checks.state import CheckState
 from evoring.evaluate.problem import ANY_SCORE
 from evoring.evaluate.watch.fingerprints import Fingerprints, is_torn
@@ -24,8 +27,6 @@ from evoring.peer.orders import Failed
 
 SHARE = 0.1  # of the ring's evaluations, until there is a baseline
 LONGEST_S = 60.0  # for which first results wait
-WARMING_UP_S = 1.0  # a first evaluation that takes less is timed again
-TIMED = 2  # draws, for that
 MISSES = 8  # failed draws in a row, after which there is no more to learn for now
 DEATH = 3  # a draw that ends its worker counts as so many
 
@@ -76,7 +77,7 @@ class Maker:
     ) -> None:
         """It calls `done` after each change of `draft`."""
         self.draft = draft
-        self.is_complete = False
+        self.is_complete = self.is_spread = False
         self.holds_results = run.problem.noisy and not draft.draws
         self._run, self._state, self._drawing, self._done = run, state, drawing, done
         self._now = asyncio.get_running_loop().time
@@ -84,12 +85,20 @@ class Maker:
         self._is_probing = False
         self._credit = 0.0
         self._slots = 1
+        self._has_drawn_ahead = False
+        self._preceded: set[Subject] = set()
 
-    async def precede(self, worker: Subject, first: Baseline, inherits: bool, slots: int) -> bool:
-        """For a first result, given as a baseline without draws. Whether it must be made again."""
+    @property
+    def first_draws(self) -> Baseline:
+        return first_draws(self.draft) if self._run.problem.noisy and not self.holds_results else Baseline()
+
+    async def precede(self, worker: Subject, first: Baseline, inherits: bool, slots: int) -> None:
+        """For a first result, given as a baseline without draws."""
         self._slots = slots
-        if not self.draft.structure and first.seconds >= WARMING_UP_S and not self._affordable(first.seconds):
+        are_few_slow = first.seconds * math.ceil(FEW / slots) >= SLOW_REFERENCE_S
+        if not self.draft.structure and are_few_slow and not self._affordable(first.seconds):
             self.holds_results = False
+            self._credit = FEW * (SHARE * noise.budget_of(self._run.stop, slots / first.seconds) >= FEW)
         while self.holds_results:
             if self._drawing.misses >= MISSES:
                 self._begin_anew()
@@ -100,7 +109,13 @@ class Maker:
                 await self._drawing.by(worker, self._step(worker, first, inherits))
             else:
                 await self._drawing.change()
-        return self.is_complete
+        self._has_drawn_ahead = len(self.draft.draws) >= FEW or self.is_complete
+
+    def is_too_early(self, worker: Subject, seconds: float) -> bool:
+        """Whether a result that this worker has held back may be older than the draws, and is worth making again."""
+        is_first = worker not in self._preceded
+        self._preceded.add(worker)
+        return is_first and self._has_drawn_ahead and seconds < SLOW_REFERENCE_S
 
     def due(self, evaluations: int) -> int:
         """How many draws are, after so many more of the ring's."""
@@ -111,8 +126,16 @@ class Maker:
         if self._drawing.misses >= MISSES:
             self._begin_anew()
         if self._credit >= 1 and self._has_work_for(worker):
-            self._credit -= 1
+            self._credit, self.is_spread = self._credit - 1, True
             await self._drawing.by(worker, self._step(worker, latest, inherits))
+
+    async def doubt(self, worker: Subject) -> None:
+        """Scores differ from the first draws. That is no shift if each process keeps to one draw."""
+        if self._noise == Noise.UNKNOWN:
+            await self._probe(worker, noise.subject_of(self.draft.structure))
+            self._review()
+        if self._noise != Noise.CACHED:
+            self.draft, self.is_complete = self.first_draws, False  # the later ones may be of the shift
 
     def _affordable(self, seconds: float) -> int:
         per_s = self._slots / max(seconds, 1e-6)
@@ -123,7 +146,7 @@ class Maker:
         """A first evaluation is often the slowest, so a few draws may yet show that all can be afforded."""
         if not self.holds_results:
             return FEWEST
-        return (self.draft.structure and self._affordable(self.draft.seconds)) or TIMED
+        return (self.draft.structure and self._affordable(self.draft.seconds)) or FEW
 
     def _begin_anew(self) -> None:
         self.draft, self.holds_results, self._drawing.misses = Baseline(), False, 0
@@ -139,7 +162,7 @@ class Maker:
     @property
     def _may_probe(self) -> bool:
         """That replaces a worker, which must first have shown its watch what the function reads."""
-        is_time = len(self.draft.draws) >= (FEWEST // 2 if self.holds_results else TIMED)
+        is_time = len(self.draft.draws) >= (FEWEST // 2 if self.holds_results else FEW)
         return is_time and self._noise == Noise.UNKNOWN and not self._is_probing
 
     async def _step(self, worker: Subject, result: Baseline, inherits: bool) -> bool:
@@ -151,13 +174,16 @@ class Maker:
         self.draft = self.draft if self.draft.structure else result
         subject = noise.subject_of(self.draft.structure)
         has_succeeded = await (self._probe if self._may_probe else self._draw)(worker, subject)
+        self._review()
+        return has_succeeded
+
+    def _review(self) -> None:
         if self._noise == Noise.CACHED:
             self.draft = replace(self.draft, draws=())
         has_enough = self._noise == Noise.FRESH and len(self.draft.draws) >= max(self._wanted, FEWEST)
         if has_enough or self._noise == Noise.CACHED:
             self.is_complete, self.holds_results = True, False
         self._done()
-        return has_succeeded
 
     async def _draw(self, worker: Subject, subject: Record) -> bool:
         began, structure = self._now(), self.draft.structure
@@ -176,6 +202,11 @@ class Maker:
             await self._state.refuse(noise.SAME_STREAM, noise.SEED_ADVICE)
         self._noise = found
         return found != Noise.UNKNOWN
+
+
+def first_draws(draft: Baseline) -> Baseline:
+    """Empty until there are enough for a test."""
+    return replace(draft, draws=draft.draws[:FEW]) if len(draft.draws) >= FEW else Baseline()
 
 
 def without_draws(structure: bytes, began: float, seconds: float) -> Baseline:

@@ -34,9 +34,12 @@ class Noise(enum.Enum):
 
 def affordable_draws(stop: StopRules, per_s: float, share: float, longest_s: float) -> int:
     """How many may be made at once, at that rate, for a share of the run. 0 if they are too few for a baseline."""
-    budget = min(stop.evaluations or stop.evaluations_per_peer or math.inf, (stop.duration_s or math.inf) * per_s)
-    count = min(MOST, max(QUICK_S * per_s, min(ENOUGH, share * budget, longest_s * per_s)))
+    count = min(MOST, max(QUICK_S * per_s, min(ENOUGH, share * budget_of(stop, per_s), longest_s * per_s)))
     return int(count) if count >= FEWEST else 0
+
+
+def budget_of(stop: StopRules, per_s: float) -> float:
+    return min(stop.evaluations or stop.evaluations_per_peer or math.inf, (stop.duration_s or math.inf) * per_s)
 
 
 def subject_of(structure: str) -> Record:

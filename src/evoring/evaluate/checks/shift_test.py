@@ -6,7 +6,9 @@ A draw's *rank* is the share of the baseline that it lies beyond, in one directi
 each objective and direction. A sum that falls far enough is closed, and one that rises to `HOLD` is a shift.
 
 The allowance is that of a shift by about 1.7 standard deviations, so machines may differ or drift by a good part of
-one. Ranks are bounded, so no outlier counts for more than any other draw. See journal/shifts.md.
+one. Ranks are bounded, so no outlier counts for more than any other draw.
+
+Until there is a baseline, `ExceedanceTest` makes do with its first `FEW` draws. See journal/shifts.md.
 """
 
 import math
@@ -22,6 +24,7 @@ HOLD = 30.0  # so many draws, if each lies beyond the whole baseline
 FIRM = 8.0  # the head start of a test that must not miss a shift. It takes about four draws, and one without it 1.4
 SPEEDUP = 100.0  # a measured objective may be better by this factor, and worse by any
 MEASURED_ALLOWANCE = 0.75  # that factor is lenient enough
+FEW, EXCEEDANCES = 4, 64  # draws. Under any noise, so many lie beyond so few in one of 400,000 tests
 
 Draw = tuple[float, ...]  # the objectives, or only the fitness
 
@@ -48,13 +51,16 @@ class ShiftTest:
     def add(self, draw: Draw) -> None:
         self.draws.append(draw)
         for side in list(self._sums):
-            allowance = MEASURED_ALLOWANCE if side[2] else self.allowance
-            self._sums[side] += (self._rank(draw, *side) - allowance) / (1 - allowance)
+            self._sums[side] += self._step(self._rank(draw, *side), is_measured=side[2])
             if self._sums[side] >= HOLD:
                 at, now = side[0], [each[side[0]] for each in self.draws]
                 self.shift = Shift(self._problem.objective_names[at], *map(statistics.median, (self._columns[at], now)))
             elif self._sums[side] <= -self._head_start:
                 del self._sums[side]
+
+    def _step(self, rank: float, is_measured: bool) -> float:
+        allowance = MEASURED_ALLOWANCE if is_measured else self.allowance
+        return (rank - allowance) / (1 - allowance)
 
     def _sides(self) -> list[tuple[int, float, bool]]:
         """An objective, a direction, and whether it is measured. Without noise, the exact check has the steady ones."""
@@ -74,3 +80,14 @@ class ShiftTest:
         margin = self._problem.tolerance * max(abs(value), NEAR_ZERO)
         below = (bisect_left(column, value - margin) + bisect_right(column, value + margin)) / 2 / len(column)
         return below if sign > 0 else 1 - below
+
+
+class ExceedanceTest(ShiftTest):
+    """Finds a shift only if every draw lies beyond all the old ones, which takes about six standard deviations."""
+
+    def _step(self, rank: float, is_measured: bool) -> float:
+        return HOLD / EXCEEDANCES if rank == 1 else -math.inf
+
+
+def begin_test(old: Sequence[Draw], problem: ProblemSettings, head_start: float) -> ShiftTest:
+    return (ShiftTest if len(old) > FEW else ExceedanceTest)(old, problem, head_start)

@@ -20,7 +20,7 @@ from evoring.evaluate.checks import noise
 from evoring.evaluate.checks.baselines import MISSES, Drawing, Maker, without_draws
 from evoring.evaluate.checks.reproduction import Subject
 from evoring.evaluate.checks.samples import Exchange, News
-from evoring.evaluate.checks.shift_test import FIRM, Shift, ShiftTest
+from evoring.evaluate.checks.shift_test import FIRM, Shift, ShiftTest, begin_test
 from evoring.evaluate.checks.state import CheckState, Standing, Tested
 from evoring.model.baseline import Baseline, Flagged
 from evoring.model.record import Record
@@ -81,6 +81,7 @@ class Shifts:
         self._answered: set[str] = set()
         self._test: ShiftTest | None = None
         self._is_firm, self._is_owed = False, True
+        self._vouches = False  # for a baseline that was complete when the test began
         self._unchecked = self._saved_unchecked = kept.unchecked  # from the first result after the last sound test
         self._uncovered: Flagged | None = None  # likewise, of those since the open test began
         self._results = self._tested_at = self._verified = 0  # of this process: now, and when those tests began
@@ -107,11 +108,11 @@ class Shifts:
 
     async def precede(self, worker: Subject, record: Record, has_parents: bool, seconds: float) -> bool:
         """Whether the job must be done again, as the baseline has been drawn meanwhile."""
-        if not self.holds_results:
-            return False
-        body = record.open()
-        first = without_draws(body.structure, body.origin.time if body.origin else 0.0, seconds)
-        return await self._maker.precede(worker, first, has_parents and not self._run.problem.is_a_call, self.slots)
+        if self.holds_results:
+            body = record.open()
+            first = without_draws(body.structure, body.origin.time if body.origin else 0.0, seconds)
+            await self._maker.precede(worker, first, has_parents and not self._run.problem.is_a_call, self.slots)
+        return self._maker.is_too_early(worker, seconds)
 
     async def admit(self, worker: Subject, has_new_inputs: bool) -> None:
         """Returns once the worker may take jobs."""
@@ -120,7 +121,7 @@ class Shifts:
             await asyncio.shield(self._asking)
         self._is_owed |= has_new_inputs
         may_wait = self._is_quick or self._state.began_as == Standing.REFUSED
-        may_wait |= self._is_new and self.baseline.seconds < NEWCOMERS_S
+        may_wait |= self._is_new and self._compared.seconds < NEWCOMERS_S
         while self._is_owed and may_wait and self._test:
             await self._help_or_wait(worker)
         if self._is_owed and may_wait:
@@ -170,9 +171,13 @@ class Shifts:
         return True
 
     @property
+    def _compared(self) -> Baseline:
+        return self.baseline if self.baseline.structure else self._maker.first_draws
+
+    @property
     def _has_a_test(self) -> bool:
         """Not if nothing varies in the baseline of a run without noise."""
-        return bool(self.baseline.draws) and ShiftTest(self.baseline.draws, self._run.problem).is_open
+        return bool(draws := self._compared.draws) and ShiftTest(draws, self._run.problem).is_open
 
     @property
     def _can_verify(self) -> bool:
@@ -180,7 +185,7 @@ class Shifts:
 
     @property
     def _is_quick(self) -> bool:
-        return self.baseline.seconds < SLOW_REFERENCE_S
+        return self._compared.seconds < SLOW_REFERENCE_S
 
     @property
     def _is_the_maker(self) -> bool:
@@ -189,7 +194,8 @@ class Shifts:
 
     def _begin(self, is_firm: bool) -> None:
         if self._has_a_test:
-            self._test = ShiftTest(self.baseline.draws, self._run.problem, FIRM * is_firm * self._is_quick)
+            self._test = begin_test(self._compared.draws, self._run.problem, FIRM * is_firm * self._is_quick)
+            self._vouches = self._maker.is_complete
             self._is_firm, self._is_owed, self.drawing.misses = is_firm, False, 0
             self._tested_at, self._began_at, self._uncovered = self._results, self._now(), None
 
@@ -198,7 +204,7 @@ class Shifts:
         """For more workers to draw."""
         if not self._test or self._state.refusal:
             return 0
-        at_first = FIRM_WORKERS if self._is_firm and self._is_quick else 1
+        at_first = FIRM_WORKERS if self._is_firm and self._is_quick and self.baseline.draws else 1
         return (MOST_WORKERS if len(self._test.draws) >= SUSPICIOUS else at_first) - len(self.drawing.workers)
 
     def _in_turn(self) -> list[Subject]:
@@ -226,9 +232,12 @@ class Shifts:
 
     async def _draw(self, worker: Subject, test: ShiftTest) -> bool:
         self._credit -= 1
-        found = await self.drawing.draw(worker, noise.subject_of(self.baseline.structure))
-        if found and test is self._test and test.is_open and not self._state.refusal:
+        found = await self.drawing.draw(worker, noise.subject_of(self._compared.structure))
+        if found and test is self._test and test.is_open:
             test.add(noise.scores_of(found))
+        if test.shift and test is self._test and not self.baseline.structure:
+            await self._maker.doubt(worker)
+        if found and test is self._test and not self._state.refusal:
             if test.shift:
                 await self._hold(test.shift, origin.time if (origin := found.open().origin) else 0.0)
             elif not test.is_open:
@@ -242,6 +251,8 @@ class Shifts:
             self._verified = self._tested_at
         if not (is_sound or self._results):
             self._tested_at = -EVERY
+        if self._vouches:
+            self._adopt()
         if is_sound and self._unchecked:
             self._unchecked = self._uncovered
             self._save(at_once=self._is_firm)
@@ -260,11 +271,20 @@ class Shifts:
         await self._state.refuse(finding(shift, flagged), advice(shift, self._run))
 
     def _on_draft(self) -> None:
-        if self._maker.is_complete and not self.baseline.structure:
+        if self._maker.is_complete and self._maker.is_spread and self._maker.first_draws.draws:
+            self._is_owed |= not self.baseline.structure  # a shift among its draws would hide itself
+        elif self._maker.is_complete:
+            self._adopt()
+        elif not self._results:
+            self._is_owed = False
+        self._save(at_once=not self._maker.holds_results)
+
+    def _adopt(self) -> None:
+        if not self.baseline.structure:
             self.baseline, self._is_owed = self.baseline.merged(self._maker.draft), False
-            self._tested_at = self._results
+            self._test, self._tested_at = None, self._results
             self._tell(self._others())
-        self._save(at_once=self._maker.is_complete or not self._maker.holds_results)
+            self._save()
 
     def _save(self, at_once: bool = True) -> None:
         """An older `unchecked` only flags more."""
