@@ -90,3 +90,31 @@ A small change of a variable is below any test, and peers already saw it. A loca
 - Four evaluators draw at the finish, and the peer was done while one still ran. It was killed holding a user's lock. The finish now waits for it.
 - `start_from` drew the old baseline's structure in a space that had gained a parameter, and failed.
 - With eight evaluators, one of them drew while seven went on, and the hold came after 286 evaluations. All of them now join a test that has lasted four draws.
+
+## Before there is a baseline
+
+A test of an edit during a call of eight evaluations failed once in CI, and then passed 12 times alone. With six copies of it on one core, it failed in 2 of 66 runs.
+Both folders had no baseline, and a draft of two draws that had taken 0.13 s each. A run draws its baseline at once only if 24 draws fit into 2.5 s or into a tenth of its budget.
+So this was no race and no lack of power. Any run of under 240 evaluations that took over 0.1 s each had **no test at all**, and load had merely made a quick function into such a one. With a sleep of 0.11 s the test failed every time.
+
+| Option | Result |
+|---|---|
+| A whole baseline at once, if it takes under a minute | Not built. It moves the threshold, and a search of 20 evaluations would make twice as many draws |
+| Repeat old results at the finish, and rank each among its repeats | Not built. A shift after the second result leaves two old draws, and no test that holds for every noise can tell those from outliers |
+| Four draws first, and a test of their means | Not built. Noise with two narrow modes would raise a false alarm in 3% of the runs |
+| Four draws first, and a shift only if 64 later ones all lie beyond them | Chosen. Under any noise, that happens by chance in 2 of C(68, 4) tests, or one in 400,000. The test ends at the first draw that does not, so a sound machine pays 1.7 draws on average |
+
+It finds a shift of six Gaussian deviations in at least 198 of 200 tests. Only the peer that drew the four uses them, and only until it has a baseline, so a run makes few such tests.
+The same test vouches for a baseline that was spread over the run, before anyone gets it. Until then a shift among its draws widened it, and so hid itself.
+
+Reading for other ways in which a call could end unchecked gave these:
+
+| Way | Now |
+|---|---|
+| With several evaluators, a first evaluation read its data before the draws and ended after them. Its result was older than the baseline, and was kept | Each evaluator makes its first result again, unless that took over 10 s |
+| The repeats after a short call had no test | They are tested against the four draws too |
+| Eight draws fail in a row at the finish. Waiting could last for ever, and a failure shows no shift | The run ends, and `minimize` says that no test followed its last results |
+| Four draws take over 10 s, and the budget is under 40 evaluations. Or evaluations take over 10 s, and the machine has made under ten rounds | Likewise. A test would add a tenth or more to a run that is dear already |
+| The function caches its scores | Likewise |
+| Peers other than the lowest, before there is a baseline | They have no test yet. Under `minimize`, they say so as above |
+| The shift spares the drawn structure, or is undone between two tests | No draw can show it |

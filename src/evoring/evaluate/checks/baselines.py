@@ -125,9 +125,11 @@ class Maker:
     async def grow(self, worker: Subject, latest: Baseline, inherits: bool) -> None:
         if self._drawing.misses >= MISSES:
             self._begin_anew()
-        if self._credit >= 1 and self._has_work_for(worker):
+        while self._credit >= 1 and self._has_work_for(worker):
             self._credit, self.is_spread = self._credit - 1, True
             await self._drawing.by(worker, self._step(worker, latest, inherits))
+            if len(self.draft.draws) >= FEW:
+                break
 
     async def doubt(self, worker: Subject) -> None:
         """Scores differ from the first draws. That is no shift if each process keeps to one draw."""

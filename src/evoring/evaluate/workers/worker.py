@@ -288,7 +288,7 @@ class Worker:
         while True:
             self._channel.progress[protocol.MADE] = 0
             self._begin_evaluation(id)
-            began, tries, was_held = time.monotonic(), tries + 1, self._taker.figures[protocol.HOLDS_RESULTS]
+            began, tries, is_held = time.monotonic(), tries + 1, self._taker.figures[protocol.HOLDS_RESULTS]
             self._channel.words[RUNNING_JOB] = job
             trials.begin(id, structure if may_prune else None)
             if self._scratch:
@@ -344,9 +344,7 @@ class Worker:
                 result.traits,
             )
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
-            if inputs == self._passed_inputs and not (
-                shared or was_held or self._taker.figures[protocol.HOLDS_RESULTS]
-            ):
+            if inputs == self._passed_inputs and not (shared or is_held):
                 return scored
             bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)
