@@ -45,7 +45,7 @@ def scenario_of(race: Race) -> Scenario:
     peers, is_noisy, has_zones = race.cores // width, bool(given.noise), bool(given.zones_round_trip_s)
     faults: list[Fault] = [Churn(per_minute=given.churn, down_s=60)] if given.churn and peers > 1 else []
     if given.cut[1]:
-        faults.append(Partition(at_s=given.cut[0], for_s=given.cut[1], victims=Choice(count=2 * peers // 5)))
+        faults.append(Partition(at_s=given.cut[0], for_s=given.cut[1], victims=Choice(choose="random", share=0.4)))
     return Scenario(
         seed=race.seed,
         duration_s=given.limit_s + 30,
