@@ -82,6 +82,6 @@ def islands(race: Race, size: int = 8) -> None:
     while True:
         ends = sorted((now + coordinator.duration_s(), at // 8) for at in range(8 * len(populations)))
         pools = [[*members, *populations[at - 1][:1]] for at, members in enumerate(populations)]
-        for now, at in ends:  # noqa: B020
+        for now, at in ends:
             pools[at].append(coordinator.evaluate(child_of(populations[at]), now))
         populations = [sorted({each[1]: each for each in pool}.values())[:size] for pool in pools]
