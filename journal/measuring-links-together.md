@@ -17,7 +17,7 @@ Its first megabyte was not measured, so a link of 25 KB/s acknowledged 36 s of i
 A peer that holds under 120 KB proves its link by sending that much, or 16 KB if that covers it, in the 25 s.
 Before its last step it has the others work up to theirs, and then all send a second's worth of what they have admitted. That is a model of the worst repair, at a 25th of its size. Each goes by its own speed, so one round renews the trust of all.
 
-The others are those of its zone, or of its rack if the zone has over 32 peers, or else of its machine. A whole zone of 600 would have every peer send whenever one has a narrow link. On a single machine nobody joins in, since no uplink is crossed.
+The others are those of its zone, [of any size](#zones-of-any-size). On a single machine nobody joins in, since no uplink is crossed.
 
 ## What went wrong
 
@@ -27,6 +27,20 @@ The others are those of its zone, or of its rack if the zone has over 32 peers, 
 - Probes drew on the peer's random stream, so every simulated search changed with them. They now take their receivers in turn, and send zeros, which the network encrypts.
 
 All probes of a zone also went to a lone peer elsewhere, whose slow link then held up every acknowledgement. It is now one receiver of three, in rings of four or more.
+
+## Zones of any size
+
+At first a zone of over 32 peers measured by racks, and a rack of over 32 by machines, so each of those counted on all of a shared uplink. The limit was there because each peer called all the others, which is 360,000 calls when 600 start together.
+
+Now a peer asks the zone's lowest live id, which calls the zone together once for all who ask meanwhile. It has no authority: a peer that gets no answer calls the others itself. A round takes two calls a peer, and renews every peer's trust.
+
+Two things went wrong:
+
+- The asker began as soon as the others had been told to, and so sometimes had the shared link to itself. Four of five peers were admitted where 2.5 fit. It now begins once they have answered.
+- With 33 peers, a need of two fifths of the uplink was refused. The other 32 held next to nothing, but each sent its least probe, which stands for 25 s of its repair, within the asker's one second. A peer whose part of a round is under half of its least probe now sends just that part, and learns nothing from it.
+
+A random 32 that each send for many was rejected: they would measure their own cards, and not the uplink.
+The price is that a peer whose link has between half and all of the speed that it needs has its whole zone probe every 24 s. That is 4% of what a repair would take. A slower link fails its own first steps, and asks nobody.
 
 ## Cost
 
@@ -50,7 +64,7 @@ There, zones of 3 and 4 peers make 2.5 results of 100 KB a second each, and the 
 
 The limit is of that scenario. With other sizes, or other numbers of evaluators, it was not measured.
 
-An uplink that over 32 peers share is still counted more than once, by each of its racks or machines. A peer that joins a round and is slowed by it stops acknowledging, but what it has acknowledged stays.
+A peer that joins a round and is slowed by it stops acknowledging, but what it has acknowledged stays.
 
 ## A third was true of one scenario
 

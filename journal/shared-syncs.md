@@ -33,8 +33,34 @@ These are single runs on four cores. The first two rows were on a busy disk besi
 - A wait's deadline was fixed when it began. On a disk that had only just become slow, three syncs passed for a hang, and the files were deleted and fetched again.
 - Each waiting fetch asked twice a second whether the disk hangs, which looked at every other. Fetching fell from 200 files a second to 20. Each also kept its last frame in memory. The last row also saves the group one sync of the parent folder.
 
+## Five syncs in a row
+
+The time no longer grows by rounds, but it is not within 30 s on that disk. The bytes took 14 s to come, a file waits for three syncs, and its row for the database's two, or more at a checkpoint. The guarantees named five syncs for large weights for a while. That was a weaker promise and no fix.
+
+## Side by side
+
+Each of those syncs waited for the one before only so that a start could believe what it found: a final name meant whole content, and a row meant a file. So a start now checks the little that was under way, and nothing waits.
+
+| What waited | Now |
+|---|---|
+| The name, for the content | The file is synced as `NAME.syncing`, beside its folder and, on a new disk, the folder above. The rename to `NAME` needs no sync. A start reads each `.syncing` file through, and keeps it if it matches its name |
+| The group's second `syncfs`, for the names | Gone, for the same reason. A file waits for the one under way and its own |
+| The row, for the file | As the bytes arrive, repair commits the result under `incoming/`. A start gives it a row if its file is whole, by the code that takes back results which were set aside, and otherwise deletes it |
+
+So an entry outlasts a power cut two syncs after its last byte, like one with small weights. Its row, and so the confirmation to the sender, still follows up to two syncs later. That needs no sender, and nothing is deleted before it.
+
+| Option | Verdict |
+|---|---|
+| The final name first, and the scrub to find torn files | Rejected. A torn file would pass for a copy for minutes |
+| `.draft` for both a worker's file and one that is being synced | Rejected. A volume that is mounted late brings drafts that cannot be told from a live worker's, so they are not listed |
+| The row itself beside the file | Rejected. It could replace an acknowledged result by one whose weights a power cut then takes, and the checker rightly forbids a row without its file |
+| Holding the database's next commit until the file is synced | Rejected by arithmetic. Under a stream of files each commit takes two syncs, so an entry waits for four, and so does every vote |
+| No sync of the folder, since ext4 and XFS sync a new file's name with it | Rejected. Nothing promises that, and side by side it costs no time |
+
+On three real peers, a wiped one took 950 entries of 270 KB while each sync slept 6 s. From a file's last byte until it counted took 9.7 s in the median and 12.1 s at most (one run, in memory). Files that a kill left as `.syncing` were settled by the next start.
+The cost is one more commit of a few hundred bytes for each repaired entry, which shares its sync, and a second thread for each file that has syncs of its own.
+
 ## What is left
 
-The time no longer grows by rounds, but it is not within 30 s on that disk. The bytes took 14 s to come, a file waits for three syncs, and its row for the database's two, or more at a checkpoint. The guarantees named five syncs for large weights for a while. That was a weaker promise and no fix, so they say two again, and the rest is [a known issue](../tests/known_issues/test_late_repair.py).
-Two are not impossible: one sync could cover content, name and row, if a start read every file of the last commit before it counted it. That was not built.
+A checkpoint of the database still delays the next commit by three syncs, for small weights as for large. A slow disk makes one for each 200 MB or more of its log.
 A FUSE file system may take `syncfs` for less than an `fsync` of each file. That was not tested.

@@ -12,7 +12,7 @@ import pytest
 from evoring.host.bundles import shelf, transfer
 from evoring.peer.ports import DiskError
 from evoring.system.bundles import format
-from evoring.system.bundles.format import CHUNK_BYTES, DRAFT, PARTIAL, path_of
+from evoring.system.bundles.format import CHUNK_BYTES, DRAFT, SYNCING, path_of
 from evoring.system.bundles.packing import pack_weights, read_weights
 from tests.host.fixtures.bundles import WEIGHTS, flip, kept, store
 from tests.host.fixtures.large_payloads import lose, node_without_tcp
@@ -35,10 +35,39 @@ async def test_a_fetched_bundle_is_synced_before_it_is_named_and_outlasts_the_pr
         monkeypatch.setattr(shelf, "sync", lambda path: synced.append((path, os.listdir(other.folder))))
         assert await other.fetch(bundle, one.address, counts.append)
         assert len(WEIGHTS) < sum(counts) < len(WEIGHTS) + 1000
-        partial = path_of(other.folder, bundle.name, PARTIAL)
-        assert synced[:2] == [(partial, [partial.name]), (other.folder, [partial.stem])]
+        syncing = path_of(other.folder, bundle.name, SYNCING)
+        assert sorted(synced) == [(path, [syncing.name]) for path in (other.folder.parent, other.folder, syncing)]
     async with store(tmp_path / "b") as again:
         assert again.has(bundle.name) and (content(again, bundle) == WEIGHTS) is True
+
+
+@on_uvloop
+async def test_no_sync_of_a_bundle_waits_for_another_even_on_a_new_disk(tmp_path, monkeypatch):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        for bundle, syncs in ((await kept(one, WEIGHTS[:100]), 3), (await kept(one, WEIGHTS[:101]), 2)):
+            together, places = threading.Barrier(syncs, timeout=60), []
+            monkeypatch.setattr(os, "fsync", lambda _, each=together, seen=places: seen.append(each.wait()))
+            assert await other.fetch(bundle, one.address, ignore) and sorted(places) == list(range(syncs))
+
+
+@pytest.mark.parametrize("is_mounted_late", [False, True])
+@on_uvloop
+async def test_a_bundle_outlasts_a_power_cut_that_undoes_its_last_rename(tmp_path, is_mounted_late):
+    async with store(tmp_path) as port:
+        sound, *torn = bundles = [await kept(port) for _ in range(3)]
+    flip(path_of(port.folder, torn[0].name))
+    os.truncate(path_of(port.folder, torn[1].name), 0)
+    for each in bundles:
+        path_of(port.folder, each.name).rename(path_of(port.folder, each.name, SYNCING))
+    with format.open_any(port.folder, sound.name) as file:
+        assert (read_weights(file, sound) == WEIGHTS) is True
+    if is_mounted_late:
+        port.folder.rename(tmp_path / "away")
+    async with store(tmp_path) as port:
+        assert [port.has(each.name) for each in bundles] == [not is_mounted_late, False, False]
+        if is_mounted_late:
+            (tmp_path / "away").rename(port.folder)
+        assert [await port.verify(each) for each in bundles] == [True, False, False]
 
 
 @on_uvloop
@@ -155,8 +184,8 @@ async def test_small_bundles_are_checked_and_synced_together(tmp_path, monkeypat
         monkeypatch.setattr(shelf, "sync", (synced := []).append)
         await other.keep(await one.contents(some))
         assert [each for each in some if other.has(each.name)] == sound and content(other, sound[0]) == WEIGHTS[:102]
-        assert set(synced[:-2]) == {path_of(other.folder, each.name, PARTIAL) for each in sound}
-        assert synced[-2:] == [other.folder, other.folder.parent]
+        files = sorted(path_of(other.folder, each.name, SYNCING) for each in sound)
+        assert sorted(synced) == [other.folder.parent, other.folder, *files]
 
 
 @on_uvloop

@@ -9,7 +9,7 @@ import pytest
 
 from evoring.host.bundles import group_commit, shelf
 from evoring.peer.ports import DiskError
-from evoring.system.bundles.format import PARTIAL, path_of
+from evoring.system.bundles.format import SYNCING, path_of
 from tests.host.fixtures.bundles import WEIGHTS, kept, store
 from tests.host.support import on_uvloop, until
 
@@ -20,7 +20,7 @@ def no_sync_is_free(monkeypatch):
 
 
 @on_uvloop
-async def test_any_number_of_bundles_take_three_syncs_and_one_thread(tmp_path, monkeypatch, no_sync_is_free):
+async def test_any_number_of_bundles_take_two_syncs_and_one_thread(tmp_path, monkeypatch, no_sync_is_free):
     def sync(folder, plain=group_commit.sync_file_system):
         if folder == other.folder:
             seen.append(os.listdir(folder))
@@ -37,13 +37,13 @@ async def test_any_number_of_bundles_take_three_syncs_and_one_thread(tmp_path, m
             await arrived.wait()
             await until(lambda: seen)
         await until(lambda: threading.active_count() <= threads + 1)
-        may_end.release(2)
-        await until(lambda: len(seen) == 3)
+        may_end.release()
+        await until(lambda: len(seen) == 2)
         assert not any(other.has(each.name) for each in bundles[1:])
         may_end.release()
-        assert all(await asyncio.gather(*fetches)) and len(seen) == 3
-        for each in bundles[1:]:  # its content was synced before it got its name, and then that name
-            assert path_of(other.folder, each.name, PARTIAL).name in seen[1] and each.name.hex() in seen[2]
+        assert all(await asyncio.gather(*fetches)) and len(seen) == 2
+        for each in bundles[1:]:  # it was synced under a name that a start reads, before it got its last
+            assert path_of(other.folder, each.name, SYNCING).name in seen[1]
             assert await other.verify(each)
 
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from evoring.peer.archive.link import Padding
+from evoring.peer.archive.link import Padding, Prepare
 from evoring.peer.rpc.calls import Rpc
 from evoring.proving.sim.network import Socket
 from tests.peer.fixtures.census import ask
@@ -61,3 +61,31 @@ def test_a_lone_peer_elsewhere_does_not_hold_up_the_others_by_its_slow_link(monk
     scenario = calm(5, ISLANDS, workload=QUICK, warm_up=0, duration_s=60)
     scenario = replace(scenario, ring=replace(scenario.ring, sites=(4, 1), zones=True))
     assert all(answers_in_turn(scenario, 100, 40_000_000))
+
+
+def test_33_machines_do_not_each_count_on_all_of_the_uplink_that_they_share(monkeypatch):
+    """Each of those that are asked needs two fifths of it."""
+    share_one_uplink(monkeypatch)
+    answers = answers_in_turn(calm(33, ISLANDS, workload=QUICK, warm_up=0, duration_s=25), 4, 40_000_000, asked=4)
+    assert answers[0]
+    assert sum(answers) <= 3, answers
+
+
+def test_peers_that_all_measure_at_once_are_called_together_only_a_few_times(monkeypatch):
+    def count(rpc, peer, request, *rest, call=Rpc.call, **more):
+        prepared.append(type(request) is Prepare and not request.is_repeat)
+        return call(rpc, peer, request, *rest, **more)
+
+    async def is_admitted(api):
+        while (answer := api.node.writer.link.sends_in_time(10_000_000)) is None:
+            await asyncio.sleep(0.1)
+        return answer
+
+    async def script(stage, machines):
+        await asyncio.sleep(4)
+        monkeypatch.setattr(Rpc, "call", count)
+        return await asyncio.gather(*(ask(stage, machine, is_admitted) for machine in machines))
+
+    prepared = []
+    assert all(follow(calm(20, ISLANDS, workload=QUICK, warm_up=0, duration_s=10), script, Inheriting())[1])
+    assert 20 <= sum(prepared) <= 4 * 20

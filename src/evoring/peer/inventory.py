@@ -74,7 +74,7 @@ def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
     rows: list[object] = [(*row, None, traits.get(row[0], b"")) for row in saved]
     if best := meta.get(connection, best_copy.KEY, Record):
         rows.append((best.ref, best.fitness, len(best.body), Retention.LEADER, elites.pack(best.traits)))
-    for record, retention in archive.aside(connection):
+    for record, retention in archive.aside(connection) + archive.incoming(connection):
         rows.append((record.ref, record.fitness, record.size, retention, elites.pack(record.traits)))
     try:
         for id, *label, _ in archive.labels(connection):

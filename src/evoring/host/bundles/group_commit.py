@@ -1,8 +1,7 @@
 """Settles any number of files with one thread, by syncing their whole file system.
 
-Each sync covers the content of the files that came during the one before, and the new names of those that it covered.
-So a file waits for three at most. They also flush other programs' data, so this is only for files that would
-otherwise queue for syncs of their own.
+Each sync covers the content and the names of the files that came during the one before, so a file waits for two at
+most. They also flush other programs' data, so this is only for files that would otherwise queue for syncs of their own.
 """
 
 import contextlib
@@ -27,7 +26,7 @@ class GroupCommit:
         self._is_running = False
 
     def settle(self, paths: Sequence[Path]) -> Future[bool]:
-        """Ends once the files are synced under their names less the suffix, or with an OSError."""
+        """Ends once the files are synced and have lost their suffix, or with an OSError."""
         job = paths, Future[bool]()
         with self._lock:
             if not self._is_running:
@@ -40,22 +39,20 @@ class GroupCommit:
         return job[1]
 
     def _run(self) -> None:
-        renamed: list[_Job] = []
         while True:
             with self._lock:
-                written, self._waiting = self._waiting, []
-                if not (written or renamed):
+                jobs, self._waiting = self._waiting, []
+                if not jobs:
                     self._is_running = False
                     return
             try:
                 sync_file_system(self._folder)
             except OSError as error:
-                for job in written + renamed:
+                for job in jobs:
                     _fail(job, error)
-                written = renamed = []
-            for _, done in renamed:
-                done.set_result(True)
-            renamed = [job for job in written if _rename(job)]
+            else:
+                for job in jobs:
+                    _rename(job)
 
 
 def sync_file_system(folder: Path) -> None:
@@ -76,15 +73,15 @@ def _call(path: Path, function: Callable[..., int], *arguments: object) -> None:
         os.close(descriptor)
 
 
-def _rename(job: _Job) -> bool:
+def _rename(job: _Job) -> None:
     try:
         for path in job[0]:
             require_written(path)
             path.rename(path.with_suffix(""))
     except OSError as error:
         _fail(job, error)
-        return False
-    return True
+    else:
+        job[1].set_result(True)
 
 
 def _fail(job: _Job, error: OSError) -> None:

@@ -29,7 +29,7 @@ from evoring.model.record import Bundle
 from evoring.peer.ports import DiskError
 from evoring.system.background import spawn
 from evoring.system.bundles.copies import on_disks
-from evoring.system.bundles.format import BUNDLES, DRAFT, BundleDamaged
+from evoring.system.bundles.format import BUNDLES, DRAFT, SYNCING, BundleDamaged
 
 T = TypeVar("T")
 Turn = asyncio.Task[DiskError | None]
@@ -68,6 +68,7 @@ class FileBundles(CheckedBundles):
                 self._bare_since, self._was_away = time.monotonic(), True
                 await self._on_thread(self._shelf.mark_as_away)
             self._left = {name for name, suffix, _ in found if suffix == DRAFT}
+            self._unsure |= {name: time.monotonic() for name, suffix, _ in found if suffix == SYNCING}
             self._whole |= {name for name, suffix, _ in found if not suffix and name not in self._turns}
 
     def attach(self, lost: Callable[[bytes], None]) -> None:
@@ -165,7 +166,7 @@ class FileBundles(CheckedBundles):
         return b""
 
     async def verify(self, bundle: Bundle) -> bool:
-        read = self._shelf.verify if self.has(bundle.name) else self._shelf.restore
+        read: Callable[[Bundle], Settled] = self._shelf.verify if self.has(bundle.name) else self._shelf.restore
         await asyncio.shield(self._in_turn([bundle.name], partial(read, bundle), is_read=True))
         return self.has(bundle.name)
 

@@ -24,6 +24,7 @@ from evoring.system.bundles.format import (
     DRAFT,
     PARTIAL,
     PINNED,
+    SYNCING,
     UNPACKED,
     WRITING,
     BundleDamaged,
@@ -36,9 +37,10 @@ BLOCK_BYTES = 4096
 USED = ".used"  # beside the folder: a file that says that the folder has had bundles
 VOLUME = ".volume"  # likewise: its real path and its mount point, if it had a volume of its own
 AWAY = ".away"  # likewise: the whole folder has been missing, and no operator has said that it is gone for good
-SYNCS = 256  # of single files at once, each with a thread. Further files share their syncs
-_syncs = threading.Semaphore(min(SYNCS, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4))  # each takes a descriptor
-_FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
+SYNCS = 256  # of single files at once, each with two threads. Further files share their syncs
+_syncs = threading.Semaphore(min(SYNCS, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 8))  # two descriptors each
+_SUFFIXES = DRAFT, PARTIAL, SYNCING, ""
+_FILE = re.compile(f"([0-9a-f]{{64}})({'|'.join(map(re.escape, _SUFFIXES))})")
 
 Settled = bool | Future[bool]  # the latter while it waits for syncs that it shares
 
@@ -75,12 +77,21 @@ class Shelf:
         return list(found.values())
 
     def recover(self) -> list[tuple[bytes, str, int]]:
-        """The first survey. The last process may have died between a rename and its sync."""
+        """The first survey. The last process may have died amid its syncs, or a power cut have undone its renames."""
         if found := [] if self.lacks_its_volume() else self.survey():
             self._mark_as_used()
             sync(self.folder)
             sync(self.folder.parent)
-        return found
+        if not (unsettled := [name for name, suffix, _ in found if suffix == SYNCING]):
+            return found
+        sound = []
+        for name in unsettled:
+            with contextlib.suppress(OSError):  # one that keeps its suffix is left to `restore`
+                sound += self._left_syncing(name)
+        with contextlib.suppress(OSError):
+            if isinstance(settled := self._settle(*sound), Future):
+                settled.result()
+        return self.survey()
 
     def was_used(self) -> bool:
         """If so, a folder that is absent or empty may only have been moved or unmounted."""
@@ -99,7 +110,8 @@ class Shelf:
     def is_gone(self, name: bytes) -> bool:
         """A folder that was moved cannot be told from one that was deleted, so only an operator can give it up."""
         self._take_the_handle()
-        return not (self.holds(name) or self._may_be_away or exists(self.folder.with_suffix(AWAY)))
+        is_here = exists(path_of(self.folder, name, SYNCING)) or self.holds(name)
+        return not (is_here or self._may_be_away or exists(self.folder.with_suffix(AWAY)))
 
     def mark_as_away(self) -> None:
         """A volume has a mark of its own, which also shows when it is back."""
@@ -127,8 +139,10 @@ class Shelf:
             return self.restore(bundle)
         return self._settle(draft)
 
-    def restore(self, bundle: Bundle) -> bool:
+    def restore(self, bundle: Bundle) -> Settled:
         """Verifies one that is not had. The sync of its name may be what failed."""
+        if exists(path_of(self.folder, bundle.name, SYNCING)) and (sound := self._left_syncing(bundle.name)):
+            return self._settle(*sound)
         if is_sound := self.verify(bundle):
             sync(self.folder)
         return is_sound
@@ -195,7 +209,7 @@ class Shelf:
     def pin(self, names: Iterable[bytes]) -> None:
         pins = {path_of(self.folder, name, PINNED) for name in names}
         for pin in pins:
-            for suffix in (DRAFT, ""):
+            for suffix in (DRAFT, SYNCING, ""):
                 with contextlib.suppress(FileNotFoundError, FileExistsError):
                     pin.hardlink_to(pin.with_suffix(suffix))
         for pin in set(self.folder.glob(f"*{PINNED}")) - pins:
@@ -204,24 +218,32 @@ class Shelf:
     def delete(self, names: Iterable[bytes]) -> None:
         """What cannot be deleted now is in the next survey."""
         for name in names:
-            for suffix in ("", DRAFT, PARTIAL):
+            for suffix in _SUFFIXES:
                 with contextlib.suppress(OSError):
                     path_of(self.folder, name, suffix).unlink()
 
-    def _settle(self, *paths: Path) -> Settled:
+    def _left_syncing(self, name: bytes) -> list[Path]:
+        """Its path, if it is sound. A torn one becomes partial."""
+        with (path := path_of(self.folder, name, SYNCING)).open("rb") as file:
+            if is_sound(file, format.described(file, name)):
+                return [path]
+        path.rename(path.with_suffix(PARTIAL))
+        return []
+
+    def _settle(self, *written: Path) -> Settled:
         """A file in a bare mount point is hidden once the volume is back."""
         self._take_the_handle()
         self._require_in_place()
         self._mark_as_used()
+        paths = [path.rename(path.with_suffix(SYNCING)) for path in written]
         with contextlib.ExitStack() as taken:
             for _ in paths:
                 if not _syncs.acquire(blocking=False):
                     return self._group.settle(paths)
                 taken.callback(_syncs.release)
-            _settle(*paths)
-            if (handle := self._handle) is None or handle != self._named:
-                sync(self.folder.parent)
-                self._named = handle if self._is_marked else None
+            is_new = (handle := self._handle) is None or handle != self._named
+            _settle(paths, [self.folder] + [self.folder.parent] * is_new)
+            self._named = handle if self._is_marked else None
         return True
 
     def _mark_as_used(self) -> None:
@@ -281,9 +303,9 @@ def _is_abandoned(entry: os.DirEntry[str], lock: Path) -> bool:
     return is_old and not lock.exists()
 
 
-def _settle(*paths: Path) -> None:
+def _settle(paths: list[Path], folders: list[Path]) -> None:
     """After a failed sync the cache shows bytes that the disk lacks, and a second sync succeeds. So the file goes."""
-    errors, unsynced = list[OSError](), iter(paths)
+    errors, unsynced = list[OSError](), iter(paths + folders)
 
     def sync_some() -> None:
         for path in unsynced:
@@ -291,11 +313,11 @@ def _settle(*paths: Path) -> None:
                 sync(path)
             except OSError as error:
                 errors.append(error)
-                if error.filename is None:  # it was opened
+                if error.filename is None and path not in folders:  # it was opened
                     with contextlib.suppress(OSError):
                         path.unlink()
 
-    helpers = [threading.Thread(target=sync_some, name="bundles", daemon=True) for _ in paths[1:]]
+    helpers = [threading.Thread(target=sync_some, name="bundles", daemon=True) for _ in paths[1:] + folders]
     with contextlib.suppress(RuntimeError):  # the process may have no more threads
         for helper in helpers:
             helper.start()
@@ -306,7 +328,6 @@ def _settle(*paths: Path) -> None:
         raise errors[0]
     for path in paths:
         path.rename(path.with_suffix(""))
-    sync(paths[0].parent)
 
 
 def _is_sound(path: Path, bundle: Bundle) -> bool:

@@ -266,11 +266,13 @@ class Intake:
         self, walk: _Walk, records: list[Record], retentions: dict[bytes, Retention], sender: int
     ) -> bool:
         """Entries whose bundles are small. Any that does not come in a batch is then fetched by itself."""
-        fetcher, writes = self._ctx.bundles, list[asyncio.Task[bool]]()
+        fetcher, writes, incoming = self._ctx.bundles, list[asyncio.Task[bool]](), list[Record]()
         bundles = {record.id: bundle for record in records if (bundle := record.bundle)}
 
         async def keep(blobs: list[Blob]) -> bool:
             if contents := {bundles[blob.name]: blob.content for blob in blobs if blob.head == bundles[blob.name].name}:
+                incoming.extend(come := [each for each in records if bundles[each.id] in contents])
+                self._archive.note_incoming(come, retentions)
                 writes.append(await self._offers.write_behind(fetcher.keep(contents), sum(map(len, contents.values()))))
             return not self._ctx.store.has_just_failed
 
@@ -284,7 +286,9 @@ class Intake:
             rest = (each for each in records if not fetcher.has(bundles[each.id].name))
             puts = [self._ctx.spawn(self._put_large(walk, each, retentions[each.id], sender)) for each in rest]
             is_stored = not here or await self._archive.put(here, retentions)
-            return all(await asyncio.gather(*puts)) and is_stored
+            is_stored &= all(await asyncio.gather(*puts))
+            self._archive.forget_incoming(incoming)
+            return is_stored
 
     async def _put_large(self, walk: _Walk, record: Record, retention: Retention, sender: int) -> bool:
         """It counts as soon as it has arrived. A leader may be displaced before that."""
@@ -294,7 +298,11 @@ class Intake:
             async with walk.turns:
                 storing = self._ctx.spawn(self._archive.put([record], {record.id: retention}, sender=sender))
                 await self._ctx.bundles.arrival(record.bundle, storing)
-            return await storing or not self._archive.wants(label, record.checksum)
+            if not storing.done():
+                self._archive.note_incoming([record], {record.id: retention})
+                await storing
+                self._archive.forget_incoming([record])
+            return storing.result() or not self._archive.wants(label, record.checksum)
 
     def _is_wanted(self, walk: _Walk, label: Label) -> bool:
         return self._archive.wants(label, walk.checksums[label.id])

@@ -5,8 +5,9 @@ So the peer sends padding to some others: a second's worth at the speed that it 
 that from a little, and stops at the first step that is late, so that it does not fill a link that is far too slow.
 A link that has not been measured is too slow for anything.
 
-Peers behind one uplink may have to repair at the same time. So those that may share this one take the last step with
-it, each for what it has admitted, and each goes by the speed that it got.
+Peers behind one uplink may have to repair at the same time. Any of a zone may share one, so they all take the last
+step together, each for what it has admitted, and each goes by the speed that it got. The zone's first peer calls them
+together, once for all who ask meanwhile. So a round takes a few messages a peer, and it renews the trust of all.
 """
 
 import asyncio
@@ -29,7 +30,6 @@ TRUSTED_S = 300.0
 AGAIN_S = (3.0, 24.0)  # after one measurement that was too low, and after many
 FIRST_STEP_BYTES = 16_000
 ROUND_TRIP_S = 0.3
-MOST_TOGETHER = 32  # peers of a zone or rack. In a larger one, only those of a machine measure together
 
 
 class Padding(Request[bool], frozen=True):
@@ -43,6 +43,10 @@ class Prepare(Request[bool], frozen=True):
     traffic = "repair"
     needed: float  # by the sender, in bytes a second
     is_repeat: bool = False
+
+
+class Convene(Prepare, frozen=True):
+    """The receiver has its zone prepare and begin. Answered with whether it is still doing so."""
 
 
 class Begin(Request[bool], frozen=True):
@@ -62,10 +66,12 @@ class Link:
         self._refused, self._refused_at, self._rest_s = 0.0, -math.inf, 0.0  # the last speed that it did not reach
         self._measuring: asyncio.Task[None] | None = None
         self._preparing: asyncio.Task[float] | None = None  # for another peer's measurement
+        self._convening: asyncio.Task[None] | None = None
         self._counted_on = 0.0  # bytes a second, for the most that it has admitted lately
         self._counted_at = -math.inf
         ctx.rpc.serve(Padding, lambda *_: True)
         ctx.rpc.serve(Prepare, self._on_prepare)
+        ctx.rpc.serve(Convene, self._on_convene)
         ctx.rpc.serve(Begin, self._on_begin)
 
     def sends_in_time(self, size_bytes: int, rest_s: float = 0.0) -> bool | None:
@@ -100,30 +106,43 @@ class Link:
         return bool(self.sends_in_time(size_bytes, AGAIN_S[1]))
 
     async def _measure(self, needed: float) -> None:
-        async def is_ready(peer: int) -> bool:
-            request = Prepare(needed)
-            while is_busy := await self._ctx.rpc.call(peer, request, ROUND_TRIP_S, tries=2):
-                request = Prepare(needed, is_repeat=True)
-            return is_busy is not None
-
         if (most := await self._work_up_to(needed)) < math.inf:
             self._bytes_per_s = min(self._bytes_per_s, most)  # what was measured for less still holds, up to that
             return self._end(needed, is_enough=False)
-        asked = {peer: self._ctx.spawn(is_ready(peer)) for peer in self._sharing()}
+        if (zone := self._sharing()) and not await self._has_done(min(zone), Convene, needed):
+            await self._convene(needed)
+        return await self._take_the_last_step(needed)
+
+    async def _has_done(self, peer: int, kind: type[Prepare], needed: float) -> bool:
+        """False if it falls silent."""
+        request = kind(needed)
+        while is_busy := await self._ctx.rpc.call(peer, request, ROUND_TRIP_S, tries=2):
+            request = kind(needed, is_repeat=True)
+        return is_busy is not None
+
+    async def _on_convene(self, request: Convene, sender: int) -> bool:
+        if not (request.is_repeat or (self._convening and not self._convening.done())):
+            self._convening = self._ctx.spawn(self._convene(request.needed))
+        return bool(self._convening and (await asyncio.wait([self._convening], timeout=ROUND_TRIP_S / 2))[1])
+
+    async def _convene(self, needed: float) -> None:
+        asked = {peer: self._ctx.spawn(self._has_done(peer, Prepare, needed)) for peer in self._sharing()}
         ready = [peer for peer, answer in asked.items() if await answer]
         await asyncio.gather(*(self._ctx.rpc.call(peer, Begin(needed), ROUND_TRIP_S, tries=2) for peer in ready))
-        return await self._take_the_last_step(needed)
 
     async def _on_prepare(self, request: Prepare, sender: int) -> bool:
         part, is_busy = self._part_in(request.needed), self._preparing and not self._preparing.done()
         is_trusted = now() - self._measured_at < TRUSTED_S and _probe_bytes(part) <= self._probe_bytes
         adds_nothing = is_trusted and not self._counted_on
-        if not (request.is_repeat or self._measuring or is_busy or adds_nothing):
+        if not (request.is_repeat or self._measuring or is_busy or adds_nothing or _is_dwarfed(part, request.needed)):
             self._preparing = self._ctx.spawn(self._work_up_to(part))
         return bool(self._preparing and (await asyncio.wait([self._preparing], timeout=ROUND_TRIP_S / 2))[1])
 
     def _on_begin(self, request: Begin, sender: int) -> bool:
-        if self._preparing and self._preparing.done():
+        if _is_dwarfed(self._part_in(request.needed), request.needed):
+            if self._counted_on and not self._measuring:
+                self._ctx.spawn(self._speed_of(round(self._counted_on * _span_s(request.needed)), SEND_S))
+        elif self._preparing and self._preparing.done():
             if self._preparing.result() == math.inf and not self._measuring:
                 self._measuring = self._ctx.spawn(self._take_the_last_step(self._part_in(request.needed)))
             self._preparing = None
@@ -164,20 +183,12 @@ class Link:
         self._measuring = None
 
     def _sharing(self) -> list[int]:
-        """The others in its zone, rack or machine, whichever is the largest that is small enough.
-
-        Nothing says which of them share an uplink. Where none does, sending at once slows nobody.
-        """
+        """Its zone. Nothing says which of those share an uplink. Where none does, sending at once slows nobody."""
         ctx = self._ctx
         places = {peer: ctx.config.place_of(peer) for peer in ctx.members.up & ctx.config.staying}
         if ctx.me not in places or len({each.host for each in places.values()}) == 1:  # no copy leaves the machine
             return []
-        peers, mine = list(places), places[ctx.me]
-        for domain in ("zone", "rack", "host"):
-            peers = [peer for peer in peers if getattr(places[peer], domain) == getattr(mine, domain)]
-            if len(peers) <= MOST_TOGETHER:
-                break
-        return [peer for peer in peers if peer != ctx.me]
+        return [peer for peer, place in places.items() if place.zone == places[ctx.me].zone]
 
     def _furthest(self) -> list[int]:
         """Padding for a peer on this machine, or in this zone, does not cross the link that copies must.
@@ -227,11 +238,21 @@ class Link:
         return bytes_per_s
 
 
+def _is_dwarfed(part: float, needed: float) -> bool:
+    """Its least probe would be far more than its part of this round. So it sends only that part, and learns nothing."""
+    return 2 * part * _span_s(needed) < min(_probe_bytes(part), LEAST_PROBE_BYTES)
+
+
+def _span_s(needed: float) -> float:
+    """The time of a repair that a probe stands for."""
+    return max(PROBE_S, min(SEND_S, LEAST_PROBE_BYTES / needed))
+
+
 def _probe_bytes(needed: float) -> int:
     """Sending all that it holds, in the time that repair has, is proof enough.
 
     Short payloads overtake the queue in which copies wait. So a probe is up to doubled, if its parts are then long.
     """
-    size_bytes = round(max(needed * PROBE_S, min(needed * SEND_S, LEAST_PROBE_BYTES)))
+    size_bytes = round(needed * _span_s(needed))
     long_bytes = 2 * RECEIVERS * SHORT_PAYLOAD_BYTES
     return max(size_bytes, long_bytes) if 2 * size_bytes > long_bytes else size_bytes

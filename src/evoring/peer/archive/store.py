@@ -272,6 +272,13 @@ class ArchiveStore:
         for id, *_, checksum in labels:
             self.checksums.setdefault(id, checksum)
         self.aside.update((each[0].ref, each) for each in await self._ctx.store.read(archive.aside) or ())
+        torn = []
+        for record, retention in await self._ctx.store.read(archive.incoming) or ():
+            if record.bundle and self._ctx.bundles.may_have(record.bundle.name):
+                self.aside.setdefault(record.ref, (record, retention))
+            else:
+                torn.append(record)
+        self.forget_incoming(torn)
         if self.aside:
             self._misses_bundles.set()
         async for some in in_slices(sorted(map(self._from_disk, labels))):
@@ -281,6 +288,16 @@ class ArchiveStore:
         self._review(list(bundles))
         self._ctx.bundles.port.attach(lambda _: self._misses_bundles.set())
         self._ctx.spawn(self._keep_reviewing())
+
+    def note_incoming(self, records: Sequence[Record], retentions: Mapping[bytes, Retention]) -> None:
+        """A row must wait for its bundle's sync. This commit runs beside that, and a start makes rows of it (P1)."""
+        results = [(record, retentions[record.id]) for record in records]
+        self._ctx.spawn(self._ctx.store.write(lambda connection: archive.put_incoming(connection, results)))
+
+    def forget_incoming(self, records: Sequence[Record]) -> None:
+        if records:
+            work = functools.partial(archive.delete_incoming, records=records)
+            self._ctx.spawn(self._ctx.store.write(work, REVIEW_S))
 
     async def obtain(self, record: Record, retention: Retention, sender: int | None = None) -> Got:
         """Its bundle, unless this result is not needed. The caller is to hold that."""
@@ -466,8 +483,8 @@ class ArchiveStore:
             self.unreadable = {id for id in self.unreadable if id in self._labels and not self.has_weights(id)}
             if not (self._lost or self.unreadable or self.aside):
                 self._misses_bundles.clear()
-            for each in list(self.aside.values()):
-                await self._take_back(*each)
+            for taking in [self._ctx.spawn(self._take_back(*each)) for each in self.aside.values()]:
+                await taking
             await self._delete_lost(list(filter(self.is_displaced, self._lost.values())))
             await asyncio.sleep(REVIEW_S)
 

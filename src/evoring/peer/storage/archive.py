@@ -30,6 +30,7 @@ Aside = tuple[Record, Retention]
 
 ROWS_AT_ONCE = 500
 ASIDE = "aside/"  # begins the key of a result that gave up its row while its weights were not to be had
+INCOMING = "incoming/"  # and of one whose weights have come, and are being synced
 
 _RETENTIONS = {each.value: each for each in Retention}
 
@@ -157,17 +158,33 @@ def aside(connection: sqlite3.Connection) -> list[Aside]:
     return list(meta.items(connection, ASIDE, Aside).values())
 
 
+def put_incoming(connection: sqlite3.Connection, results: Sequence[Aside]) -> bool:
+    for each in results:
+        meta.put(connection, INCOMING + each[0].ref.hex(), each)
+    return True
+
+
+def incoming(connection: sqlite3.Connection) -> list[Aside]:
+    return list(meta.items(connection, INCOMING, Aside).values())
+
+
+def delete_incoming(connection: sqlite3.Connection, records: Sequence[Record]) -> bool:
+    for record in records:
+        meta.delete(connection, INCOMING + record.ref.hex())
+    return True
+
+
 def results_of(connection: sqlite3.Connection, id: bytes) -> list[Record]:
-    """The one in its row, and any that were set aside."""
-    prefix = ASIDE + id.hex()
-    keys = connection.execute("SELECT key FROM meta WHERE key BETWEEN ? AND ?", (prefix, prefix + "~")).fetchall()
+    """The one in its row, and any that were set aside or are incoming."""
+    query, prefixes = "SELECT key FROM meta WHERE key BETWEEN ? AND ?", (ASIDE + id.hex(), INCOMING + id.hex())
+    keys = [key for prefix in prefixes for key in connection.execute(query, (prefix, prefix + "~"))]
     others = (found[0] for (key,) in keys if (found := meta.get(connection, key, Aside)))
     return list(filter(None, [get(connection, id), *others]))
 
 
 def delete_aside(connection: sqlite3.Connection, record: Record) -> bool:
     meta.delete(connection, ASIDE + record.ref.hex())
-    return True
+    return delete_incoming(connection, [record])
 
 
 def read_all(connection: sqlite3.Connection) -> Iterator[Record]:

@@ -4,7 +4,8 @@ The body is the list of a folder's files, if it is a folder, and then the conten
 and the hash of the head is the bundle's name. So whoever knows the name can check each chunk as it comes, from a disk
 or a network alike. The head also has a random salt: no two results share a name, and one can go without the other.
 
-A file that is named by the hex digits alone is whole and synced.
+A file that is named by the hex digits alone is whole and synced. That last name need not outlast a power cut, since the
+one before it has, and a file under that one is read through before it counts. So its syncs can all run side by side.
 """
 
 import contextlib
@@ -24,6 +25,7 @@ from evoring.model.record import Bundle
 
 BUNDLES = "bundles"  # in a peer's folder
 WRITING, DRAFT, PARTIAL = ".writing", ".draft", ".partial"  # a writer's; whole but not synced; the start of one
+SYNCING = ".syncing"  # whole, and perhaps synced
 PINNED, UNPACKED = ".pinned", ".unpacked"  # a second link to one; a folder with a `lock` and one job's `files`
 LOST = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # any other error says nothing about the file
 CHUNK_BYTES = 1024 * 1024
@@ -78,7 +80,7 @@ def path_of(folder: Path, name: bytes, suffix: str = "") -> Path:
 
 def open_any(folder: Path, name: bytes, spell: Callable[[Path], str] = str) -> BinaryIO | None:
     """A whole one, synced or not. A draft comes first, as it may get its final name at any moment."""
-    for suffix in (DRAFT, "", PINNED):
+    for suffix in (DRAFT, SYNCING, "", PINNED):
         with contextlib.suppress(FileNotFoundError):
             return open(spell(path_of(folder, name, suffix)), "rb")
     return None
@@ -87,6 +89,12 @@ def open_any(folder: Path, name: bytes, spell: Callable[[Path], str] = str) -> B
 def most_head_bytes(bundle: Bundle) -> int:
     """An upper bound on the size of this bundle's head. The bound is less than a chunk."""
     return _FIELDS.size + _HASH_BYTES * _chunks_in(limits.LIST_BYTES + bundle.size)
+
+
+def described(file: BinaryIO, name: bytes) -> Bundle:
+    """What the file says that it is. Nothing has been checked."""
+    *_, list_bytes, size = _FIELDS.unpack(os.pread(file.fileno(), _FIELDS.size, 0).ljust(_FIELDS.size))
+    return Bundle(name, size, list_bytes > 0)
 
 
 def read_head(stream: Stream, bundle: Bundle) -> Head:
