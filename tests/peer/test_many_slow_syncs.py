@@ -1,6 +1,7 @@
 """Repair takes no round of syncs for each few bundles."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,6 +10,7 @@ from evoring.model.record import Bundle, seal
 from evoring.peer.archive.store import Retention
 from evoring.peer.storage import archive
 from evoring.proving.faults import SlowDisk, Stop
+from evoring.proving.sim.disk import Disk
 from evoring.proving.sim.files import File
 from tests.peer.fixtures.bundles import heavy, rest
 from tests.peer.fixtures.configure import follow
@@ -28,7 +30,7 @@ def test_four_thousand_bundles_are_repaired_in_30_s_on_a_disk_that_takes_6_s_to_
 @pytest.mark.parametrize("size", [100_000, 1_000_000])
 @pytest.mark.parametrize("later_s", [0, 2, 4])
 @pytest.mark.parametrize("syncs", [0.5, 2])
-def test_a_repaired_bundle_outlasts_a_power_cut_two_syncs_after_it_came(size, later_s, syncs):
+def test_a_repaired_bundle_outlasts_a_power_cut_two_syncs_after_it_came(monkeypatch, size, later_s, syncs):
     """The database is never idle, and the source dies with the cut. An earlier cut leaves no row without weights."""
 
     async def keep_busy(node):
@@ -37,6 +39,7 @@ def test_a_repaired_bundle_outlasts_a_power_cut_two_syncs_after_it_came(size, la
 
     async def script(stage, machines):
         nodes, (source, taker) = await rest(machines, 10), machines
+        nodes[1].ctx.store._disk._rng = SimpleNamespace(random=lambda: 0.5)  # each sync takes just its time
         nodes[1].ctx.spawn(keep_busy(nodes[1]))
         await asyncio.sleep(later_s)
         source.medium.files[bundle.name] = File(size, is_synced=True)
@@ -51,6 +54,7 @@ def test_a_repaired_bundle_outlasts_a_power_cut_two_syncs_after_it_came(size, la
         held = evolving(machines)[1].archive
         return bool(held.label(record.id)), held.count_weightless(), archive.incoming(taker.medium.connection)
 
+    monkeypatch.setattr(Disk, "cut", lambda disk, keep_unsynced, cut=Disk.cut: cut(disk, keep_unsynced=False))
     bundle = Bundle(structure_id(0), size, is_folder=True)
     record = seal(bundle.name, b"1", (), Result(-1.0), bundle=bundle)
     faults = Stop(at_s=1), SlowDisk(at_s=15, for_s=40, sync_s=6, victims=(1,))
