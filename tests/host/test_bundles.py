@@ -47,7 +47,8 @@ async def test_no_sync_of_a_bundle_waits_for_another_even_on_a_new_disk(tmp_path
         for bundle, syncs in ((await kept(one, WEIGHTS[:100]), 3), (await kept(one, WEIGHTS[:101]), 2)):
             together, places = threading.Barrier(syncs, timeout=60), []
             monkeypatch.setattr(os, "fsync", lambda _, each=together, seen=places: seen.append(each.wait()))
-            assert await other.fetch(bundle, one.address, ignore) and sorted(places) == list(range(syncs))
+            assert await asyncio.wait_for(other.fetch(bundle, one.address, ignore), 60)
+            assert sorted(places) == list(range(syncs))
 
 
 @pytest.mark.parametrize("is_mounted_late", [False, True])
