@@ -25,7 +25,7 @@ def tidier(request, tmp_path, monkeypatch):
             path.write_text(text)
     paths = (bytes(tmp_path / name) for name in ("project", "store", "."))
     plan = Plan("", {}, *paths, dict.fromkeys(FILES, "digest") | {"parts": ""}, ("private",))
-    settings = ProblemSettings(directory=str(tmp_path / "project"), inputs=("data",))
+    settings = ProblemSettings(directory=str(tmp_path / "project"), inputs=("data",), outputs=("table",))
     monkeypatch.chdir((made := tidying.Tidier(settings, plan, tmp_path / ".evoring-work-0")).path)
     yield made
     made.close()
@@ -64,3 +64,20 @@ def test_what_the_load_has_done_stays(tidier):
     Path("deck.txt").write_text("y = 1")
     tidier.tidy()
     assert Path("deck.txt").read_text() == "y = X" and not os.path.exists("log.txt")
+
+
+def test_a_draft_that_is_renamed_to_an_output_reaches_the_project(tidier, tmp_path):
+    for text in "ab":
+        Path("draft").write_text(text)
+        os.replace("draft", "table")
+        tidier.tidy()
+        assert (tmp_path / "project/table").read_text() == text
+
+
+def test_nothing_is_set_aside_through_a_link_of_the_problems(tidier, tmp_path):
+    shutil.rmtree("parts")
+    os.symlink(tmp_path / "project/parts", "parts")
+    tidier.tidy()
+    Path("parts/wing.txt").write_text("bent")
+    tidier.tidy()
+    assert (tmp_path / "project/parts/wing.txt").read_text() == "wing"

@@ -67,9 +67,6 @@ class OwnCopy(WorkingFolder):
         audit.listen_to_stat(self._note_look)
 
     def begin(self, kind: Kind, subject: bytes) -> None:
-        if self._tidier:
-            with audit.paused():
-                self._tidier.tidy()
         self._kind = kind
         self._stale.begin_call()
 
@@ -118,9 +115,9 @@ class OwnCopy(WorkingFolder):
             return None
         kind, self._kind, lacking = self._kind, None, self._lacking.end_call(has_failed)
         stale = self._stale.end_call(kind is Kind.EVALUATION)
-        if kind is Kind.LOAD and self._tidier:
+        if self._tidier:
             with audit.paused():
-                self._tidier.keep_as_loaded()
+                self._tidier.keep_as_loaded() if kind is Kind.LOAD else self._tidier.tidy()
         if kind is Kind.LOAD:
             self._rewritten = {path for path, before in self._before_load.items() if _is_rewritten(path, before)}
         if self._held_for:

@@ -34,6 +34,7 @@ _OURS = ".evoring-", "evoring-work-", STORE
 class Source(NamedTuple):
     path: str  # empty for a folder
     is_linked: bool = False
+    is_an_output: bool = False
 
     def is_in(self, place: str) -> bool:
         with suppress(OSError):
@@ -68,7 +69,7 @@ class Tidier:
         self._watch.close()
 
     def tidy(self) -> None:
-        """Before a call."""
+        """After a call."""
         if (changes := self._watch.changes()) != {}:
             are_files = changes is not None and all(self.sources.get(each) != Source("") for each in changes)
             self._put_back(self.sources.keys() & changes if changes and are_files else self.sources)
@@ -76,6 +77,7 @@ class Tidier:
     def keep_as_loaded(self) -> None:
         """From now on a file is put back as the load has left it."""
         self._loaded.mkdir(exist_ok=True)
+        self._put_back(place for place, source in self.sources.items() if source.is_an_output)
         for number, place in enumerate([each for each, source in self.sources.items() if not source.is_in(each)]):
             del self.sources[place]
             if os.path.isfile(place) and not os.path.islink(place):
@@ -110,11 +112,15 @@ class Tidier:
 
     def _set_aside(self, place: str, source: Source) -> None:
         """A log is cut back in place, since the problem may hold it open."""
+        if os.path.islink(place):  # kept, it could lead later ones into the user's folders
+            os.unlink(place)
+        elif source.is_an_output and os.path.isfile(place):  # a draft was renamed to it
+            os.replace(shutil.move(place, f"{source.path}.{os.getpid()}"), source.path)
         if not os.path.lexists(place):
             return
         (kept := self._copy / "changed" / os.path.relpath(place, self._copy / "tree")).parent.mkdir(0o700, True, True)
         size = os.path.getsize(source.path) if source.path and not source.is_linked else -1
-        is_own = size >= 0 and os.path.isfile(place) and os.lstat(place).st_nlink == 1 and not os.path.islink(place)
+        is_own = size >= 0 and os.path.isfile(place) and os.lstat(place).st_nlink == 1
         if is_own and os.access(place, os.W_OK) and prefix_digest(place, size) == file_digest(source.path):
             with open(place, "rb") as log, kept.open("ab") as rows:
                 log.seek(size)
@@ -137,7 +143,7 @@ def _sources(settings: ProblemSettings, plan: Plan) -> Iterator[tuple[str, Sourc
         paths = (os.path.normpath(os.path.join(project, os.path.expanduser(each))) for each in declared)
         return (each for each in paths if Path(project).is_relative_to(Path(each).parent) or _lies_in(each, project))
 
-    yield from map(named, near(settings.outputs))
+    yield from ((os.path.relpath(each, project), Source(each, True, True)) for each in near(settings.outputs))
     yield from ((name, Source(entry and f"{store}/{name}")) for name, entry in plan.files.items())
     inputs = [path for each in near(settings.inputs) for path in input_files(settings, each)]
     is_large = len(inputs) > MOST_FILES or sum(map(os.path.getsize, inputs)) > COPIED_INPUT_BYTES
