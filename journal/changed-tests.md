@@ -532,7 +532,7 @@ A second model, which wrote none of it, ran the tests without their changes. [Th
 ## The two bounded excuses, read again
 
 A second model's scripted histories still passed in three ways, which `test_bounded_excuses.py` now plants: twice the budget, if all the waiting results were made within 10 s; 5.0 for 9.0 at the second rank; and an archive that lists nothing.
-One still passes P8: a best that has had no copy for minutes in a calm ring is excused if its finder's disk is then lost.
+A fourth passed P8: a best that had had no copy for minutes in a calm ring, whose finder's disk was then lost. That loss now excuses a result only until a calm ring has had the time for its repeat and its copies, and the same bound holds for the ranks that are due.
 
 ## Tests that met a noisy run's winner
 

@@ -63,3 +63,27 @@ def test_nor_does_it_lack_a_later_rank_or_all_of_them(listed, is_whole):
     story.add(h.Listing(52, 3, tuple(zip(ids, listed, strict=False)), 0))
     story.call(51, 3, "top", zip(ids, (9.5, 9.0), strict=True), exact_to=2, archived=ids)
     assert ("as a leader after the finish" in story.evidence("P8")) != is_whole
+
+
+def uncopied_best(*wiped, cut_until=0):
+    story = Story(archive_size=2)
+    story.evaluate(10, 3, *OTHER)
+    story.evaluate(20, 0, ID, 9.0)
+    if cut_until:
+        story.cut_off(19, cut_until, 0)
+    story.wipe(420, *wiped)
+    story.event(500, 3, "finished", declared=True)
+    story.add(h.Mark(500.5, "audit"))
+    story.add(h.Listing(502, 3, (OTHER,), 0))
+    story.call(501, 3, "top", [(ID, 9.0), OTHER], exact_to=2, archived=(OTHER[0],))
+    return story.evidence("P8")
+
+
+@pytest.mark.parametrize("wiped", [(4,), (0,), (0, 1, 2)])
+def test_a_best_that_had_no_copy_for_minutes_in_a_calm_ring_is_a_breach(wiped):
+    assert ID in uncopied_best(*wiped)
+
+
+@pytest.mark.parametrize(("cut_until", "is_excused"), [(300, False), (410, True), (450, True)])
+def test_a_cut_excuses_it_only_until_the_healed_ring_has_had_the_time(cut_until, is_excused):
+    assert (ID in uncopied_best(0, cut_until=cut_until)) != is_excused

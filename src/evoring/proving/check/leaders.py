@@ -383,7 +383,10 @@ class Truth:
         facts = self._facts
         for lost in (each for each in facts.history.all(GivenUp) if not each.holders and each.time < call.end):
             for made in facts.results_of(lost.id) if lost.id not in self._copied else ():
-                if made.peer != NOWHERE and not facts.machines.disk_keeps(made.peer, made.end, made.end, lost.time):
+                is_lost = made.peer != NOWHERE and not facts.machines.disk_keeps(
+                    made.peer, made.end, made.end, lost.time
+                )
+                if is_lost and self._was_lost_in_time(made, facts.disks_lost(made.end, lost.time), lost.time):
                     yield made
 
     def _lost_for_lack_of_room(self, call: Call) -> Iterator[Evaluation]:
@@ -439,7 +442,23 @@ class Truth:
         lost = facts.disks_lost(min((each.end for each in made), default=facts.began), call.end)
         if copied := [each for each in self._copied.get(id[: facts.id_digits], ()) if each.fitness == fitness]:
             return bool(lost) and self._is_gone(copied, call)
-        return bool(lost) and all(each.peer in (NOWHERE, *lost) for each in made)
+        is_excused = (each.peer == NOWHERE or self._was_lost_in_time(each, lost, call.end) for each in made)
+        return bool(lost) and all(is_excused)
+
+    def _was_lost_in_time(self, result: Evaluation, lost: list[int], until: float) -> bool:
+        """With its finder's disk, and before a calm ring had had the time to copy it.
+
+        A finder that was interrupted may not have heard of the copies, so the loss of as many disks excuses it too.
+        """
+        facts, finder, end = self._facts, result.peer, result.end
+        if finder not in lost:
+            return False
+        copy_s = next((due - end for each, due in self._bundles_due if each is result), BUNDLE_S)
+        for begin in (end, *(time + 0.001 for time in facts.changes if end <= time < until)):
+            due = facts.checked_by(finder, begin) + copy_s
+            if due < until and facts.is_calm(begin, due) and finder not in facts.disks_lost(end, due):
+                return not facts.serving(finder, end, due) and len(lost) >= facts.copies_due(due)
+        return True
 
     def _is_gone(self, copied: list[Acknowledgement], call: Call) -> bool:
         return next(self._holders(copied, call), None) is None
