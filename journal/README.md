@@ -20,7 +20,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Heavy waves](heavy-waves.md) | A few heirs' downlinks are the limit; six small changes, none kept |
 | | [Leaving with two copies](leaving-with-two-copies.md) | One rule for every leaver; offers to stand-ins are withdrawn |
 | | [Shared syncs](shared-syncs.md) | Beyond 256 bundles, one sync of the file system |
-| | [Measuring links together](measuring-links-together.md) | From the first byte, and all at once; how far a link may slow |
+| | [Measuring links together](measuring-links-together.md) | From the first byte, and all at once |
+| | [How far the link between zones may slow](a-link-that-slows.md) | What can wait commits few bytes, and the limit is counted from what is left |
 | | [Slow disks](slow-disks.md) | Fewer rounds of syncs in a finish and a drain |
 | | [Ballots](ballots.md) | One register of facts; crash vectors compared by digest |
 | | [Sure peers](sure-peers.md) | The best waits for every peer after a power cut |

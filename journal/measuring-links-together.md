@@ -89,6 +89,6 @@ The link narrowed 8 s and three evaluations after the start. These are the great
 | 0.4 s, 10 KB | 0.35 MB/s | 350% | 0.1 s | 6, 6 s |
 
 So a share of the rate is the wrong measure. With slow evaluations, the results under way are many seconds' worth. The row of 10 KB was not traced; the ring's other traffic may fill so narrow a link.
-The argument above excuses only the third row. The guarantees now state just that condition, and the other misses are a known issue again (`tests/known_issues/test_narrow_links.py`).
+The argument above excuses only the third row. The other misses were bugs, and [are fixed](a-link-that-slows.md).
 
 On real peers, three of one machine shared an uplink that `tc` held to 300 KB/s, and took submits of 100 KB for 130 s. Their acknowledged copies came to 20 s of that link, and to 31 s with 0.5.0 (one run each, on busy cores).

@@ -9,6 +9,7 @@ from collections import defaultdict, deque
 from random import Random
 
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, SHORT_PAYLOAD_BYTES
+from evoring.proving.sim import bundles
 from evoring.proving.sim.network import Socket
 
 TURN_S = 0.01
@@ -52,4 +53,17 @@ def narrow_the_link(monkeypatch, mb_s, from_s):
             socket._loop.call_later(QUEUE_S, send, socket, address, payload)
         return True
 
+    def carry_across(socket, target, size_bytes):
+        """A part of a bundle waits for the earlier ones. The other payloads of such a run are small."""
+        network, takes_s = socket._network, carry_a_part(socket, target, size_bytes)
+        site, now = network.sites[socket.peer], network.clock.now
+        if now > from_s - 2 and chunk_s == bundles.CHUNK_S:  # or a fetch that yields would keep the link for seconds
+            monkeypatch.setattr(bundles, "CHUNK_S", 5 * TURN_S * mb_s / network.machines.bandwidth_mb_s)
+        if takes_s is None or now < from_s or site == network.sites[target.peer]:
+            return takes_s
+        free_at[site] = max(free_at[site], now) + size_bytes / (1e6 * mb_s)
+        return max(takes_s, free_at[site] - now)
+
+    carry_a_part, chunk_s, free_at = Socket.carry, bundles.CHUNK_S, defaultdict(float)
     monkeypatch.setattr(Socket, "send", send_across)
+    monkeypatch.setattr(Socket, "carry", carry_across)

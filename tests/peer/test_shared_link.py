@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.peer.replication.crossing import Crossing
+from tests.peer.fixtures import shared_link
 from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.shared_link import NARROW_FROM_S, ages_and_evaluations, narrowed
 from tests.peer.watched import calm, evolving
@@ -31,6 +32,21 @@ def test_the_other_zone_stays_current_though_the_link_narrows_to_a_third_of_the_
 def test_so_it_does_with_slower_evaluations_while_a_result_of_each_evaluator_crosses_in_a_second(monkeypatch):
     ages, _ = ages_and_evaluations(monkeypatch, 0.8, 200_000, cost_s=2)
     assert max(ages) < 15
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_other_zone_stays_current_if_the_results_under_way_need_six_seconds_to_cross(monkeypatch, seed):
+    monkeypatch.setattr(shared_link, "NARROW_FROM_S", 14)
+    assert max(ages_and_evaluations(monkeypatch, 0.14, 200_000, seed, cost_s=2)[0]) < 15
+
+
+def test_so_it_does_with_small_results_whose_writes_are_hedged(monkeypatch):
+    assert max(ages_and_evaluations(monkeypatch, 0.035, 10_000)[0]) < 15
+
+
+@pytest.mark.parametrize("seed", [0, 1, 5, 9, 28])
+def test_rings_of_all_kinds_stay_current_on_the_slowest_link_that_the_guarantees_allow(monkeypatch, seed):
+    assert max(shared_link.ages_at_the_stated_limit(monkeypatch, seed)) < 15
 
 
 def test_no_island_loses_members_to_a_congested_link(monkeypatch):

@@ -34,6 +34,11 @@ class Admission:
         self._in_the_bucket = 0.0
         self._asked_at = now()
 
+    @property
+    def result_bytes(self) -> float:
+        """What an evaluation has lately added."""
+        return self._result_bytes / max(self._results, 1)
+
     def note_version(self, state: SavedState) -> None:
         """An evaluation adds one candidate at most. The others are migrants, which come whatever this peer does."""
         before, self._latest, self._lacking = self._latest, state, {}
@@ -55,7 +60,7 @@ class Admission:
 
     def room(self, admitted: int, copies: dict[int, Manifest]) -> float:
         """`copies` has the version of each holder that must keep up."""
-        bytes_per_s, each_bytes = self._uplink.bytes_per_s, len(copies) * self._result_bytes / max(self._results, 1)
+        bytes_per_s, each_bytes = self._uplink.bytes_per_s, len(copies) * self.result_bytes
         carried = (now() - self._asked_at) * bytes_per_s / each_bytes if each_bytes else 0.0
         filled = self._in_the_bucket + admitted - self._admitted - carried
         self._in_the_bucket = min(max(filled, 0.0), self.coming(admitted))

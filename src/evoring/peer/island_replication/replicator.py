@@ -49,6 +49,7 @@ from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.ports import BEAT_S
 from evoring.peer.replication.credit import Priority, Uplink
+from evoring.peer.replication.crossing import LARGE_BYTES
 from evoring.peer.replication.offers import Offers, Stored
 from evoring.peer.replication.records import first_that_fit
 from evoring.peer.replication.transfer import Blob, Wanted
@@ -129,6 +130,7 @@ class Replicator:
         self._beat_at = math.inf  # the next, while this peer waits for it
         self._committing: asyncio.Future[bool] | None = None
         self._changed_at = now()
+        self._migrant_at = -math.inf  # when it last took in a large one
         self._uncopied_since = math.inf  # no holder has the results from then on
         self._confined_since = math.inf  # likewise in another zone, where it has holders there
         self._dirty = AutoResetEvent()
@@ -146,11 +148,12 @@ class Replicator:
         self._redirected: dict[int, None] = ctx.members.by_peer()  # to a newer version, since they last confirmed one
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
-        ctx.bundles.lender.priority_of_copy = self.priority_of
-        ctx.rpc.is_reserved = self._waits_behind_a_queue
+        ctx.bundles.lender.priority_of_copy, ctx.bundles.lender.is_remote = self.priority_of, ctx.is_remote
+        ctx.rpc.is_reserved = self._needs_the_link
         uplink.awaits_a_first_copy = lambda: self._uncopied_since < math.inf and self._has_a_sound_holder()
         uplink.has_a_late_first_copy = lambda: Priority.LATE_FIRST_COPY in map(self.priority_of, self._sending)
         uplink.crossing.on_overdue = self._review_the_room
+        uplink.crossing.on_migrant = self._note_a_migrant
         ctx.rpc.serve(Holding, self._on_holding)
 
     @property
@@ -194,7 +197,7 @@ class Replicator:
         room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited})
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
         is_behind = is_behind or self._has_long_had_no_copy()
-        if self._ctx.members.margin >= 0 and (self._is_outrunning_the_other_zones() or self._waits_behind_a_queue()):
+        if self._ctx.members.margin >= 0 and self._needs_the_link():
             room = min(room, -self._admission.coming(admitted))  # so what has not begun is withdrawn
         if (is_behind or self._is_outrunning_every_copy()) and self._ctx.members.margin >= 0:
             room = min(room, int(self._must_not_idle() and self._admission.coming(admitted) <= 0))
@@ -202,6 +205,9 @@ class Replicator:
             room = max(room, 1)
         self._last_room = admitted, room
         return room
+
+    def _needs_the_link(self) -> bool:
+        return self._is_outrunning_the_other_zones() or self._waits_behind_a_queue()
 
     def _must_not_idle(self) -> bool:
         """A bad network delays copies however little is made, and hides for long that this is a smaller side (P7)."""
@@ -262,7 +268,7 @@ class Replicator:
         if not self._uplink.crossing.is_surely_congested or not self._awaits_another_zone():
             return False
         remote = (each for peer, each in self._confirmed.items() if self._ctx.is_remote(peer))
-        return not any(each.batches == self._batches or now() - each.taken_at < CROSSING_S for each in remote)
+        return not any(not self._lacks_news(each) or now() - each.taken_at < CROSSING_S for each in remote)
 
     def _awaits_another_zone(self) -> bool:
         holders = self._tried.snapshot.manifest.head.stamp.holders if self._tried else ()
@@ -287,6 +293,12 @@ class Replicator:
             self._dirty.set()
         elif now() > self._beat_at - RESULTS_S:
             self.hurry.set()
+        if self._admission.result_bytes >= LARGE_BYTES and self._awaits_another_zone():
+            self.hurry.set()  # so that few are left over if the link slows (P9)
+
+    def _note_a_migrant(self) -> None:
+        self._migrant_at = now()
+        self.hurry.set()
 
     def commit(self) -> asyncio.Future[bool]:
         """Ends when the state as it is now is synced here, or could not be."""
@@ -351,7 +363,8 @@ class Replicator:
     def _kept_first(self) -> int | None:
         """On a congested link one holder gets every first copy, since another would need the same results again."""
         first = self._first
-        is_kept = first in self._confirmed and self._uplink.crossing.is_congested and self._ctx.is_remote(first)
+        is_slow = self._uplink.crossing.is_congested or self.under_replicated_s > FIRST_COPY_S
+        is_kept = first in self._confirmed and is_slow and self._ctx.is_remote(first)
         return first if is_kept and self._is_healthy(first) else None
 
     async def run(self) -> None:
@@ -517,7 +530,7 @@ class Replicator:
             await asyncio.wait([self.commit()], timeout=2 * COMMIT_WAIT_S)
         elif self._committing is not None:
             await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
-        elif last is None or now() - last.time > CURRENT_S or (every_s and self._would_cross_a_round_late(last)):
+        elif last is None or now() - last.time > CURRENT_S or self._would_cross_a_round_late(last):
             await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
         holders = self.holders()
         taken = self._committed
@@ -538,7 +551,13 @@ class Replicator:
 
     def _would_cross_a_round_late(self, last: _Taken) -> bool:
         """A round shares its tick with the commit of its results, and may come first (P9)."""
-        return last.batches < self._batches and self._awaits_another_zone()
+        return self._lacks_news(last) and self._awaits_another_zone()
+
+    def _lacks_news(self, version: _Taken | _Confirmed) -> bool:
+        return (
+            version.batches < self._batches
+            or (version.time if isinstance(version, _Taken) else version.taken_at) < self._migrant_at
+        )
 
     def _push(self, holder: int, snapshot: SavedState) -> bool:
         """Unless the delta is too large to go without credit."""

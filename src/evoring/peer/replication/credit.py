@@ -21,6 +21,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from dataclasses import dataclass
 
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 from evoring.peer.replication.crossing import Crossing
 from evoring.peer.replication.priority import Priority as Priority
 from evoring.peer.waiting import now
@@ -100,11 +101,13 @@ class Uplink:
 
     def unasked_bytes(self, receiver: int) -> float:
         if self.crossing.is_remote(receiver):  # that link may have narrowed just now, and credit bounds the harm
-            return LEAST_BATCH_BYTES
+            return DATAGRAM_PAYLOAD_BYTES / 2 if self.crossing.is_doubtful else LEAST_BATCH_BYTES
         return min(max(UNASKED_S * self.bytes_per_s, LEAST_BATCH_BYTES), UNASKED_BYTES)
 
     def room_bytes(self, priority: Priority, receiver: int) -> int:
         room_bytes = self._room_bytes(priority, path := self._path_to(receiver))
+        if self.crossing.is_remote(receiver) and priority not in (Priority.LAST_COPY, *FIRST_COPIES):
+            room_bytes = min(room_bytes, max(int(self.crossing.window_bytes(receiver)), LEAST_BATCH_BYTES))
         is_a_guess = path.measured_at == -math.inf and priority >= Priority.LEADERS  # which must not block the link
         return min(room_bytes, LEAST_BATCH_BYTES) if is_a_guess else room_bytes
 
@@ -134,17 +137,18 @@ class Uplink:
         """The history does not wait, as its rows are small and have the same deadline as a first copy."""
         if priority in (Priority.LAST_COPY, *FIRST_COPIES, Priority.HISTORY):
             return contextlib.nullcontext(True)
-        one_at_a_time = priority >= Priority.LEADERS  # clients or evaluations wait for the others
+        can_wait = priority >= Priority.LEADERS  # clients or evaluations wait for the others
 
         def must_yield() -> bool:
             is_early = priority == Priority.LATE_COPIES and self.crossing.is_catching_up
-            return is_early or self.has_a_late_first_copy() or self._is_outranked(priority, [Priority.LATE_FIRST_COPY])
+            is_late = self.has_a_late_first_copy() or self._is_outranked(priority, [Priority.LATE_FIRST_COPY])
+            return is_early or is_late or self._active[Priority.FIRST_COPY] > 0
 
         def is_second() -> bool:
             """The link may have narrowed just now, which the first copy is about to show."""
             return priority == Priority.FURTHER_COPIES and self._active[Priority.FIRST_COPY] > 0
 
-        return self.crossing.turn(receiver, one_at_a_time, must_yield, is_second)
+        return self.crossing.turn(receiver, can_wait, must_yield, is_second)
 
     @contextlib.contextmanager
     def used_by(self, priority: Priority) -> Iterator[None]:

@@ -3,10 +3,10 @@
 All the peers of a zone share that link, so a speed that one of them has measured may be wrong a second later. It counts
 as congested as soon as anything has been on it for too long, without waiting for that to arrive.
 
-The link is shared out by connection, and knows no priorities. Smaller batches would not do, since a peer has many
-connections for leaders and one for its first copy. So less urgent batches wait while a first copy is late, and leaders
-cross one batch at a time. What is sent cannot be taken back, so leaders and further copies wait even while a payload
-is only *doubtful*: later than usual, and not yet overdue.
+What is sent cannot be taken back, and the link knows no priorities. So whatever can wait commits few bytes at a time:
+a *window* of about what the link has lately carried in a round trip. It goes without credit only while no payload is
+*doubtful*, which is later than usual and not yet overdue. On a congested link it waits for first copies, and goes one
+batch at a time. A large migrant, which the next first copy must carry, waits for a sign that the link still works.
 """
 
 import asyncio
@@ -15,9 +15,11 @@ import math
 from collections.abc import AsyncIterator, Callable, Iterator
 
 from evoring.peer.context import Context
-from evoring.peer.waiting import now
+from evoring.peer.waiting import now, resolve
 
-DOUBTFUL_S = 0.05  # beyond the slack
+WINDOW_S = 0.05  # beyond the slack, as is the next
+DOUBTFUL_S = 0.05
+LARGE_BYTES = 100_000  # of one candidate
 OVERDUE_S = 0.5
 STILL_FULL_S = 0.3  # a payload that takes longer shows that the congestion is not over
 CONGESTED_FOR_S = 10.0
@@ -31,12 +33,16 @@ class Crossing:
     def __init__(self, ctx: Context) -> None:
         self.is_remote = ctx.is_remote
         self.on_overdue: Callable[[], None] = lambda: None
+        self.on_migrant: Callable[[], None] = lambda: None
         self._members = ctx.members
         self._health = ctx.health
         self._doubtful_s = DOUBTFUL_S  # by the slack of when the link was last idle
         self._sent: list[tuple[float, int]] = []  # when and to whom, of the payloads on the link, oldest first
         self._longest_s = 0.0  # that a payload has taken in this congestion
-        self._turns = 0  # batches under way that are not urgent
+        self._carried_bytes, self._carried_at = 0.0, -math.inf  # a sum that fades in a second
+        self._next_arrival: asyncio.Future[None] | None = None
+        self._turns: list[bool] = []  # for each batch under way that is not urgent: whether it can wait
+        self._was_slow: dict[int, bool] = ctx.members.by_peer()  # by receiver: its last payload
         self._congested_since = self._congested_until = -math.inf
 
     @property
@@ -50,6 +56,10 @@ class Crossing:
         return now() < self._congested_until or any(self._health.has_answered(peer, at) for at, peer in overdue)
 
     @property
+    def is_doubtful(self) -> bool:
+        return self._oldest_s > self._doubtful_s or self.is_congested
+
+    @property
     def _oldest_s(self) -> float:
         return now() - self._sent[0][0] if self._sent else 0.0
 
@@ -59,8 +69,14 @@ class Crossing:
         delay_s = max(self._longest_s, self._oldest_s)
         return now() < self._congested_since + min(CATCH_UP_PER_DELAY * delay_s, CATCH_UP_S)
 
+    def window_bytes(self, receiver: int) -> float:
+        return self._carried_lately() * (WINDOW_S + self._health.slack_for(receiver))
+
+    def _carried_lately(self) -> float:
+        return self._carried_bytes * math.exp(self._carried_at - now())
+
     @contextlib.contextmanager
-    def carrying(self, receiver: int) -> Iterator[None]:
+    def carrying(self, receiver: int, size_bytes: int = 0) -> Iterator[None]:
         """From when a large payload is sent until its receiver has answered, or is found to be down."""
         if not self.is_remote(receiver):
             yield
@@ -73,6 +89,10 @@ class Crossing:
         overdue = asyncio.get_running_loop().call_later(OVERDUE_S + LOOK_S / 10, self.on_overdue)
         try:
             yield
+            self._carried_bytes, self._carried_at = self._carried_lately() + size_bytes, now()
+            self._was_slow[receiver] = now() - sent_at > STILL_FULL_S
+            if self._next_arrival:
+                resolve(self._next_arrival, None)
             if self.is_congested and now() - sent_at > STILL_FULL_S and self._members.is_alive(receiver):
                 self._congested_until = now() + CONGESTED_FOR_S
                 self._longest_s = max(self._longest_s, now() - sent_at)
@@ -80,9 +100,20 @@ class Crossing:
             overdue.cancel()
             self._sent.remove((sent_at, receiver))
 
+    async def admits_a_migrant(self) -> bool:
+        """Waits until a payload has crossed or is overdue, or until the link has long been idle."""
+        if self._next_arrival is None or self._next_arrival.done():
+            self._next_arrival = asyncio.get_running_loop().create_future()
+        if (await asyncio.wait([arrival := self._next_arrival], timeout=LONGEST_WAIT_S))[1] and self._sent:
+            await asyncio.wait([arrival], timeout=OVERDUE_S + LOOK_S)
+        if self.is_congested:
+            return False
+        self.on_migrant()
+        return True
+
     @contextlib.asynccontextmanager
     async def turn(
-        self, receiver: int, one_at_a_time: bool, must_yield: Callable[[], bool], is_second: Callable[[], bool]
+        self, receiver: int, can_wait: bool, must_yield: Callable[[], bool], is_second: Callable[[], bool]
     ) -> AsyncIterator[bool]:
         """For a batch that is not urgent. Gives False if its turn did not come, and it may only be a token."""
         ends, doubts_until = now() + LONGEST_WAIT_S, now() + OVERDUE_S
@@ -92,13 +123,16 @@ class Crossing:
                 return True
             if is_second() and now() < ends - LONGEST_WAIT_S / 2:
                 return False
-            if self.is_congested:
-                return not (must_yield() or (one_at_a_time and (self._turns or self.is_catching_up)))
-            return not (one_at_a_time and self._oldest_s > self._doubtful_s and now() < doubts_until)
+            if self.is_congested and can_wait:
+                return not (must_yield() or self._turns or self.is_catching_up)
+            if self.is_congested:  # one slow receiver must not hold up the repair of the others (P1)
+                return not (must_yield() or (False in self._turns and self._was_slow.get(receiver)))
+            return not (can_wait and self._oldest_s > self._doubtful_s and now() < doubts_until)
 
         while not may_go() and now() < ends:
             await asyncio.sleep(LOOK_S)
         is_counted = (has_turn := may_go()) and self.is_remote(receiver)
-        self._turns += is_counted
+        self._turns += [can_wait] * is_counted
         yield has_turn
-        self._turns -= is_counted
+        if is_counted:
+            self._turns.remove(can_wait)

@@ -5,7 +5,8 @@ dies, and can be taken away for a more urgent one: a fetch goes on later from wh
 
 The earliest deadline goes first. A deadline is the start of the wait, plus a step for each rank of priority, so nothing
 starves. Few turns run at once, since a copy counts only when it is whole. A late first copy (P2) does not share the
-link with further copies or leaders, for as long as it keeps the link nearly full by itself.
+link with further copies or leaders, for as long as it keeps the link nearly full by itself. It never
+shares the link to another zone with them, whose speed this peer cannot know (P9).
 """
 
 import asyncio
@@ -78,6 +79,7 @@ class _Loan:
 class Lender:
     def __init__(self, rpc: Rpc, port: Bundles) -> None:
         self.priority_of_copy: Callable[[int], Priority] = lambda holder: Priority.LATE_COPIES  # of the own islands
+        self.is_remote: Callable[[int], bool] = lambda peer: False
         self.lent_bytes = 0
         self._rpc = rpc
         self._port = port
@@ -122,13 +124,15 @@ class Lender:
 
     def _share_out(self) -> None:
         self._loans = {number: loan for number, loan in self._loans.items() if now() - loan.asked_at < LEASE_S}
-        is_late = any(loan.priority == Priority.LATE_FIRST_COPY for loan in self._loans.values())
+        late = [loan.borrower for loan in self._loans.values() if loan.priority == Priority.LATE_FIRST_COPY]
+        is_late, is_crossing = bool(late), any(map(self.is_remote, late))
         self._full_bytes_per_s = max(self.bytes_per_s, self._full_bytes_per_s * is_late)
         goes_alone = is_late and self.bytes_per_s > FULL_SHARE * self._full_bytes_per_s
         served, used_bytes, turns = list[int](), 0, 0.0
         for loan in sorted(self._loans.values(), key=_Loan.rank):
             fits = turns < MOST_TURNS and used_bytes + loan.size_bytes <= TURNS_BYTES
-            yields = goes_alone and Priority.LATE_COPIES <= loan.priority <= Priority.FURTHER_COPIES
+            is_in_its_way = goes_alone or (is_crossing and self.is_remote(loan.borrower))
+            yields = is_in_its_way and Priority.LATE_COPIES <= loan.priority <= Priority.FURTHER_COPIES
             if not yields and (fits or (len(served) < LEAST_TURNS and loan.borrower not in served)):
                 served.append(loan.borrower)
                 used_bytes += loan.size_bytes

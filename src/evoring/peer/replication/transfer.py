@@ -226,7 +226,7 @@ class Transfer:
                 await held.enter_async_context(self._out.slot(receiver))
             resolve(reply, batch := batch if has_turn else _trimmed(batch))
             if is_large := _size_of(batch) > SMALL_BATCH_BYTES:
-                held.enter_context(self.uplink.crossing.carrying(receiver))
+                held.enter_context(self.uplink.crossing.carrying(receiver, _size_of(batch)))
                 await self._until_reported(reported, receiver, _size_of(batch), priority, pull.timeout_s)
         if is_large or not has_turn:
             del batch, reply

@@ -22,6 +22,7 @@ from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore, label_of
 from evoring.peer.archive.writes import Kept, Writer
 from evoring.peer.context import Context
+from evoring.peer.replication.crossing import LARGE_BYTES
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.search.better import BetterResults
 from evoring.peer.search.islands import OPEN
@@ -240,6 +241,16 @@ class Migration:
         """On a congested link to the other zones, a migrant would hold up the copy of this peer's own results (P9)."""
         if self._writer.crossing.is_congested and not record.bundle:
             return
+        if len(record.body) >= LARGE_BYTES and len(self._ctx.config.zones) > 1:
+            self._ctx.spawn(self._add_when_admitted(record, is_listed))
+        else:
+            self._add(record, is_listed)
+
+    async def _add_when_admitted(self, record: Record, is_listed: bool) -> None:
+        if await self._writer.crossing.admits_a_migrant():
+            self._add(record, is_listed)
+
+    def _add(self, record: Record, is_listed: bool) -> None:
         if self.takes_migrants and record.id not in self.imported and not record.is_repeat:
             self._state.add_migrant(record, is_listed or self._index.has(self._outbox.rank(record)))
 
