@@ -606,3 +606,5 @@ The migrant that `test_earlier_results.py` plants, whose weights are gone, is no
 ## Runs of 0.4.0 go on in tidied copies
 
 `tests/ring/test_private_folder_runs.py` demanded that a harmful problem be refused or stopped. Such a problem now [runs in a copy](bugs/private-folder-runs.md), so the tests demand that each command succeeds, that the user's files are unchanged after each, and that the scores are right. The two known issues are among them, with the same deeds.
+
+The script of the test on a very narrow link in `test_repairable_acknowledgements.py` takes 327 to 332 s by its seed, and its ring ended at about 332 s, so any shift in timing could cancel it. The ring now runs a minute longer. The submits and the limits are the same. That change has had no second reader.
