@@ -21,7 +21,7 @@ FUNCTION_LINES = 70
 # Lowest first. A part may import only those before it.
 PACKAGES = [
     "migrate.documents", "migrate.history_lines", "model", "system", "peer", "migrate", "web", "client", "evaluate",
-    "host", "launch", "results", "pitch", "proving", "optimize", "cli",
+    "host", "launch", "results", "fleet", "pitch", "proving", "optimize", "cli",
 ]  # fmt: skip
 PEER_PARTS = [
     "orders",

@@ -26,6 +26,8 @@ def command(name: str, function: str, summary: str, parent: App = app) -> None:
 
 
 command("run", "run:run", "Run a whole ring on this machine, or resume it.")
+command("up", "up:up", "Start, resume, grow or upgrade a ring on hosts that you reach by SSH.")
+command("down", "up:down", "Have those hosts save their work and stop.")
 command("init", "init:init", "Write the run file that every peer gets.")
 command("client-file", "init:client_file", "Copy a run file without the peers' secret.")
 command("viewing-key", "viewing_key:viewing_key", "Print the key that only reads, as for Prometheus.")

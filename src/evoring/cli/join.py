@@ -1,7 +1,6 @@
 """`evoring invite` and `evoring join`."""
 
 import itertools
-import os
 import random
 import threading
 import time
@@ -9,6 +8,9 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter
 
 from evoring.cli.exiting import USUAL_EXIT, Exiting
 from evoring.cli.launch import Launching, keep_running
@@ -17,8 +19,7 @@ from evoring.client import Client
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.packages import require_packages
-from evoring.evaluate.project.workspace import require_variables
-from evoring.launch.fetching import fetch_project
+from evoring.launch.fetching import fetch_project, require_what_is_not_sent
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import JOINING
 from evoring.launch.invitation import (
@@ -57,7 +58,15 @@ def invite(run_file: RunFile = None, /, *, out: Path, target: Target = ANY) -> N
         warn("only this machine can reach the ring. To open one of `evoring run`, resume it with --listen HOST:PORT")
 
 
-def join(invitation: Path, /, *, given: Launching, at: tuple[str, ...] = (), exiting: Exiting = USUAL_EXIT) -> None:
+def join(
+    invitation: Path,
+    /,
+    *,
+    given: Launching,
+    at: tuple[str, ...] = (),
+    exiting: Exiting = USUAL_EXIT,
+    staged: Annotated[bool, Parameter(show=False)] = False,  # given by `up`, which has brought and checked everything
+) -> None:
     """Fetch the project from the ring, and keep a peer running here. The same command resumes.
 
     Parameters
@@ -75,9 +84,17 @@ def join(invitation: Path, /, *, given: Launching, at: tuple[str, ...] = (), exi
     named = Contacts(http=(*(Endpoint.parse(each).address for each in at), *beside))
     follower = threading.Thread(target=_follow, args=[RingFolder(given.dir)], daemon=True)
 
+    def start_following(*peers: str) -> tuple[str, ...]:
+        if not follower.is_alive():
+            follower.start()
+        return peers
+
     def equip(folder: RingFolder) -> tuple[str, ...]:
         run, known = folder.load_run(), merged(named, folder.contacts(), load_run(invitation).contacts)
-        _require_what_is_not_sent(run)
+        if staged:  # there may be no ring yet
+            folder.note_contacts(known)
+            return start_following()
+        require_what_is_not_sent(run)
         live = _survey(run, known.http, 0.0 if folder.all_data() else USUAL_WAIT_S)
         if not (live.http or folder.all_data()):
             raise Unsure(
@@ -90,9 +107,7 @@ def join(invitation: Path, /, *, given: Launching, at: tuple[str, ...] = (), exi
             if (latest := updates.latest(run)).reference.packages != checked:
                 require_packages(latest)
         folder.note_contacts(merged(live, known))
-        if not follower.is_alive():
-            follower.start()
-        return tuple(each for each in live.peers if each not in (*given.join, *contacts_in(folder).peers))
+        return start_following(*(each for each in live.peers if each not in (*given.join, *contacts_in(folder).peers)))
 
     keep_running(invitation, given, exiting, equip)
 
@@ -106,19 +121,6 @@ def _require_whole(invitation: Path, needs_contacts: bool) -> None:
         raise InvalidInput(f"{advice} ({error})") from None
     if not is_whole:
         raise InvalidInput(advice)
-
-
-def _require_what_is_not_sent(run: Run) -> None:
-    """Says all that is missing at once. The peer itself compares the inputs' contents, before it applies."""
-    paths = (run.problem.path_of(name) for name in run.problem.inputs)
-    faults = [f"the declared input {path} is missing; copy it there" for path in paths if not os.path.exists(path)]
-    for require in (require_variables, require_packages):
-        try:
-            require(updates.latest(run))
-        except InvalidInput as error:
-            faults.append(str(error))
-    if faults:
-        raise InvalidInput("\n".join(faults))
 
 
 def _known_to(client: Client) -> Contacts:

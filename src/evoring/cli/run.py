@@ -151,7 +151,7 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
         return _see_through(plan, the_run, None, keep_serving=False, changes=changes).stop
 
 
-def _as_fitted(search: Search, file: Path | None, run: Run) -> Search:
+def as_fitted(search: Search, file: Path | None, run: Run) -> Search:
     """The defaults that were fitted as the run began are no change to its search."""
     for name, value in fitted(replace(run, islands=search.islands, archive=search.archive), settings_in(file)).items():
         section, key = name.split(".")
@@ -180,7 +180,7 @@ def _resume(folder: RingFolder, search: Search | None, file: Path | None, peers:
         the_run = replace(the_run, peers=create_run(the_run, peers, {}).peers or local_peers(the_run))
         room_for(the_run, folder, list(range(the_run.peers)), evaluators)
         write_run(replace(load_run_as_written(folder.run_file), peers=the_run.peers), folder.run_file, update=True)
-    resume.refuse_changes(folder, the_run, search and _as_fitted(search, file, the_run), peers)
+    resume.refuse_changes(folder, the_run, search and as_fitted(search, file, the_run), peers)
     return the_run
 
 

@@ -40,7 +40,7 @@ Json = Annotated[bool, Parameter(help="Print JSON, for scripts.")]
 @dataclass(frozen=True)
 class Target:
     at: Annotated[tuple[str, ...], Parameter(help="A peer's HTTP address, HOST:PORT. Several are tried in turn.")] = ()
-    dir: Annotated[Path | None, Parameter(help="The folder of `evoring run` or `evoring launch`.")] = None
+    dir: Annotated[Path | None, Parameter(help="The folder of `evoring run`, `up` or `launch`.")] = None
     wait: Annotated[float | None, Parameter(help="Seconds to keep trying while no peer can answer.")] = None
 
     @property
@@ -84,6 +84,10 @@ class Target:
             except Unsure as error:
                 if not isinstance(error, NotRepeated) and (folder := self.stopped_folder()):
                     raise _stopped(folder) from error
+                if not isinstance(error, NotRepeated) and self.fleet():
+                    raise Unsure(
+                        f"{str(error).rstrip('.')}. If the hosts are stopped, `evoring up --dir {self.dir}` starts them"
+                    ) from None
                 raise
 
     def insist(self, run_file: str | None, action: Callable[[Client], T], usual_wait_s: float = 0.0) -> T:
@@ -128,7 +132,11 @@ class Target:
             yield client
 
     def stopped_folder(self) -> RingFolder | None:
-        return RingFolder(self.dir) if self.dir and not self.at and not RingFolder(self.dir).any_running() else None
+        is_local = self.dir and not self.at and not self.fleet()
+        return RingFolder(self.dir) if self.dir and is_local and not RingFolder(self.dir).any_running() else None
+
+    def fleet(self) -> RingFolder | None:
+        return RingFolder(self.dir) if self.dir and RingFolder(self.dir).fleet.exists() else None
 
     def folder_to_read(self) -> RingFolder | None:
         """Also if a few peers have outstayed the finish: they cannot answer without the others."""

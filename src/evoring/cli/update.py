@@ -6,6 +6,7 @@ from pathlib import Path
 
 from evoring.cli.export import collect
 from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
+from evoring.cli.up import send_the_update
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.contents import differing, some_of
 from evoring.evaluate.project.edits import may_change_scores, new_imports
@@ -54,6 +55,8 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     if names or present is not run or any(each.snapshot != edited.snapshot for each in uses):
         updates.publish(run, edited, max((each.serial for each in uses), default=0))
     say(news)
+    if fleet := target.fleet():
+        send_the_update(fleet, edited.reference.packages != present.reference.packages)
     if ring:
         ring.wait_for(edited.snapshot, PATIENCE_S if target.wait is None else target.wait)
     _confirm(ring, target, edited.snapshot, Path(run.folder, STORE))

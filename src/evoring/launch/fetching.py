@@ -4,6 +4,7 @@
 operator has signed. Names come from those two alone, and nothing that is fetched is an archive.
 """
 
+import os
 import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, suppress
@@ -14,11 +15,26 @@ import msgspec
 
 from evoring.client import Client
 from evoring.evaluate.project import bans, snapshot, updates
+from evoring.evaluate.project.packages import require_packages
 from evoring.evaluate.project.withholding import require_unbanned
+from evoring.evaluate.project.workspace import require_variables
 from evoring.model.errors import EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.search import Run
 from evoring.web.link import Request
 from evoring.web.project import PART_BYTES, Wanted, key_of
+
+
+def require_what_is_not_sent(run: Run) -> None:
+    """Says all that is missing at once. The peer itself compares the inputs' contents, before it applies."""
+    paths = (run.problem.path_of(name) for name in run.problem.inputs)
+    faults = [f"the declared input {path} is missing; copy it there" for path in paths if not os.path.exists(path)]
+    for require in (require_variables, require_packages):
+        try:
+            require(updates.latest(run))
+        except InvalidInput as error:
+            faults.append(str(error))
+    if faults:
+        raise InvalidInput("\n".join(faults))
 
 
 def fetch_project(run: Run, addresses: Sequence[str], only_news: bool = False) -> None:

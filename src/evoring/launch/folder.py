@@ -3,6 +3,7 @@
     run.toml             the run
     started.json         `evoring run` has started it
     launched             `evoring launch` works here, so the ring may have peers elsewhere
+    fleet.json           this is the folder of `evoring up`, whose peers are all on other machines
     finished             touched by each launcher that exits after the finish, so that the others look at the disks
     from                 for a fork: the old run's folder
     contacts.json        where members on other machines were last seen; it is there once any may have joined
@@ -83,6 +84,10 @@ class RingFolder:
     @property
     def launched(self) -> Path:
         return self.path / "launched"
+
+    @property
+    def fleet(self) -> Path:
+        return self.path / "fleet.json"
 
     @property
     def finished(self) -> Path:

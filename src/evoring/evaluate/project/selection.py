@@ -35,8 +35,8 @@ _CLUTTER = (
 )  # fmt: skip
 _BESIDE_A_PEER = re.compile(r"peer-m?\d+(\.\d+)?\.(log|lock|launcher)")
 _OF_A_RING = re.compile(
-    r"peer-m?\d+(\.\d+|\.json)?|(started|contacts|given|function)\.json|launcher\.lock|launched|finished|from"
-    r"|gathered(\.ok)?|trials|targets"
+    r"peer-m?\d+(\.\d+|\.json)?|(started|contacts|given|function|fleet)\.json|launcher\.lock|launched"
+    r"|finished|from|gathered(\.ok)?|trials|targets"
 )
 _OF_A_PEER = re.compile(r"evoring-v\d+\.peer-.*|check\.passes")
 

@@ -1,0 +1,162 @@
+"""Checks, starts and stops a host's launcher for `up` and `down`. It runs in the host's folder, while they last.
+
+    builds/NAME/   a virtual environment with evoring and the run's packages; `build` links to the one that last ran
+    project/       invitation.toml, the snapshot, and the declared inputs
+    backup/        what the run imports, on one host
+    ring/          the launcher's folder
+    launcher.json  its process id, and a digest of all that it was started with; launcher.lock is held while it lives
+    launcher.log   what it has printed
+
+A later release's `down` talks to this, so its requests may only gain fields.
+"""
+
+import fcntl
+import importlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from evoring.fleet.bootstrap import BUILDS, serve
+from evoring.host.folder import refuse_later_format
+from evoring.launch.fetching import require_what_is_not_sent
+from evoring.launch.folder import RingFolder
+from evoring.launch.slot import Slot
+from evoring.launch.unsaved import unsaved
+from evoring.model.errors import EvoringError
+from evoring.model.files import load_run, write_private
+
+INVITATION = Path("project/invitation.toml")
+RECORD, LOCK, LOG = map(Path, ("launcher.json", "launcher.lock", "launcher.log"))
+GRACE_S = 25.0  # a launcher gives its peers 20
+LOOK_S = 0.05
+LOG_BYTES = 1024 * 1024
+# A build that cannot import these must not stop one that runs.
+MODULES = "cli.join", "cli.peer", "host.lifetime", "web.server", "evaluate.workers.worker"
+
+
+class _Launcher(msgspec.Struct):
+    pid: int = 0
+    setup: str = ""
+
+
+class Agent:
+    def __init__(self) -> None:
+        self._ring = RingFolder(Path("ring").absolute())
+        self._child: subprocess.Popen[bytes] | None = None
+        self._log_start = 0
+
+    def check(self, invitation: str, variables: dict[str, str]) -> str | None:
+        """Raises EvoringError if this build cannot run here. Gives what runs now: empty if unknown, None if nothing."""
+        os.environ.update(variables)
+        for module in MODULES:
+            importlib.import_module(f"evoring.{module}")
+        INVITATION.parent.mkdir(exist_ok=True)
+        write_private(INVITATION, invitation.encode(), overwrite=True)
+        require_what_is_not_sent(load_run(INVITATION))
+        for data in self._ring.all_data():
+            refuse_later_format(data)
+        return _recorded().setup if _is_launcher_alive() or self._ring.any_running() else None
+
+    def stop(self) -> bool:
+        """Whether anything ran. Raises Unsure if a peer has not confirmed a save. The launcher may have been killed."""
+        slots = [Slot(self._ring, peer, (0, 0), 0.0) for peer in self._ring.all_whereabouts()]
+        running = [slot for slot in slots if slot.pid()]
+
+        def has_ended() -> bool:
+            return not (_is_launcher_alive() or self._ring.any_running())
+
+        def send(*numbers: int) -> None:
+            for number in numbers:
+                with suppress(ProcessLookupError):
+                    if _is_launcher_alive() and (pid := _recorded().pid):
+                        os.kill(pid, number)
+                for slot in slots:
+                    slot.signal(number)
+
+        if has_ended():
+            return False
+        send(signal.SIGTERM, signal.SIGCONT)
+        _wait(has_ended, GRACE_S)
+        killed = [slot for slot in running if slot.pid()]
+        send(signal.SIGKILL)
+        _wait(has_ended, GRACE_S)
+        if failure := unsaved(running, killed):
+            raise failure
+        return True
+
+    def start(self, setup: str, options: list[str]) -> None:
+        """Unless a launcher runs. A new one takes over the peers that a killed one has left."""
+        if _is_launcher_alive():
+            return
+        build = Path(sys.prefix)
+        Path("draft").unlink(missing_ok=True)
+        Path("draft").symlink_to(f"{BUILDS}/{build.name}")
+        os.replace("draft", "build")
+        if LOG.exists() and LOG.stat().st_size > LOG_BYTES:
+            LOG.replace(f"{LOG}.1")
+        command = sys.executable, "-P", "-m", "evoring", "join", INVITATION.absolute(), "--dir", self._ring.path
+        variables = {name: each for name, each in os.environ.items() if not name.startswith(("PYTHON", "SSH_"))}
+        variables["PATH"] = f"{build}/bin:{os.environ.get('PATH', os.defpath)}"
+        with LOCK.open("ab") as lock, LOG.open("ab") as log:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            self._log_start = log.tell()
+            self._child = subprocess.Popen(
+                [*command, "--staged", *options],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=variables,
+                pass_fds=[lock.fileno()],
+                start_new_session=True,
+            )
+        write_private(RECORD, msgspec.json.encode(_Launcher(self._child.pid, setup)), overwrite=True)
+        for other in Path(BUILDS).iterdir():
+            if other.name != build.name:
+                shutil.rmtree(other, ignore_errors=True)
+
+    def look(self) -> dict[str, Any]:
+        """The addresses of the peers that run, and the launcher's last words."""
+        is_alive, places = _is_launcher_alive(), self._ring.all_whereabouts().items()
+        with LOG.open("rb") as log:
+            log.seek(max(self._log_start, log.seek(0, os.SEEK_END) - 4000))
+            words = log.read().decode(errors="replace").strip()
+        return {
+            "is_alive": is_alive,
+            "http": [where.http for peer, where in places if self._ring.is_running(peer)],
+            "last_words": words.rpartition("evoring: ")[2] if not is_alive else words.rpartition("\n")[2],
+        }
+
+
+def _recorded() -> _Launcher:
+    with suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode(RECORD.read_bytes(), type=_Launcher)
+    return _Launcher()
+
+
+def _is_launcher_alive() -> bool:
+    with LOCK.open("ab") as lock, suppress(BlockingIOError):
+        fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        return False
+    return True
+
+
+def _wait(is_done: Callable[[], bool], patience_s: float) -> None:
+    deadline = time.monotonic() + patience_s
+    while not is_done() and time.monotonic() < deadline:
+        time.sleep(LOOK_S)
+
+
+if __name__ == "__main__":
+    try:
+        serve(Agent())
+    except (EvoringError, OSError) as error:
+        sys.exit(f"evoring: {error}")

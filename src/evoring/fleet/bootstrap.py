@@ -1,0 +1,112 @@
+"""What runs first on a host. Its text is sent through ssh, so it imports only the standard library.
+
+Each request is a line of JSON, and so is each answer, after a mark that sets it apart from whatever a login prints.
+It copies files into the host's folder, and passes all other requests on to `agent`, in one of the builds there.
+"""
+
+from __future__ import annotations
+
+import fcntl
+import glob
+import json
+import os
+import subprocess
+import sys
+import venv
+import zlib
+from contextlib import suppress
+from typing import Any
+
+MARK = "\0evoring "
+BUILDS = "builds"
+DONORS = 8
+
+
+class Receiver:
+    def __init__(self) -> None:
+        self._wanted: dict[str, list[int]] = {}  # each with its size, its time of writing and its mode
+        self._agent: subprocess.Popen[str] | None = None
+
+    def enter(self, folder: str, project: str, create: bool) -> dict[str, Any] | None:
+        """None if the folder is not there. The lock lasts as long as this process."""
+        os.umask(0o077)
+        if not (os.path.isdir(folder := os.path.expanduser(folder)) or create):
+            return None
+        os.makedirs(folder, exist_ok=True)
+        os.chdir(folder)
+        try:
+            fcntl.flock(os.open("lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise OSError("another `up`, `down` or `update` is at work there") from None
+        return {"address": os.environ["SSH_CONNECTION"].split()[2], "has_project": os.path.isdir(project)}
+
+    def lacks(self, top: str, files: dict[str, list[int]]) -> list[str]:
+        """A build takes what it can from the host's other builds, so that an upgrade sends only what is new."""
+        donors = glob.glob(f"../../*/{glob.escape(os.path.basename(os.getcwd()))}/{BUILDS}/*")
+        donors = sorted(donors, key=os.path.getmtime)[-DONORS:] if top.startswith(BUILDS) else []
+        self._wanted = {}
+        for name, state in files.items():
+            if not _is_as(path := f"{top}/{name}", state):
+                os.makedirs(os.path.dirname(path), exist_ok=True)
+                with suppress(OSError, StopIteration):
+                    os.link(next(f"{each}/{name}" for each in donors if _is_as(f"{each}/{name}", state)), path)
+                    continue
+                self._wanted[path] = state
+        return [path[len(top) + 1 :] for path in self._wanted]
+
+    def receive(self) -> None:
+        """Each file comes in compressed pieces, of which the last is empty. Nothing that runs sees half a file."""
+        for path, (_, time, mode) in self._wanted.items():
+            with open("draft", "wb") as file:
+                while size := int.from_bytes(_read(4), "big"):
+                    file.write(zlib.decompress(_read(size)))
+            os.chmod("draft", mode)
+            os.utime("draft", ns=(time, time))
+            os.replace("draft", path)
+
+    def attach(self, build: str) -> bool:
+        """To this build, or else to the one that last ran. False if there is none."""
+        if build:
+            venv.create(f"{BUILDS}/{build}", symlinks=True)
+        python = os.path.abspath(f"{BUILDS}/{build}/bin/python" if build else "build/bin/python")
+        if not os.path.exists(python):
+            return False
+        command, pipe = [python, "-I", "-m", "evoring.fleet.agent"], subprocess.PIPE
+        self._agent = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+        return True
+
+    def ask(self, request: dict[str, Any]) -> Any:
+        assert self._agent and self._agent.stdin and self._agent.stdout
+        print(json.dumps(request), file=self._agent.stdin, flush=True)
+        for line in self._agent.stdout:
+            if MARK in line:
+                return json.loads(line.partition(MARK)[2])
+        sys.exit(1)  # it has said why
+
+
+def _is_as(path: str, state: list[int]) -> bool:
+    """It also tells a file that a power cut has left empty. Some file systems keep only whole seconds."""
+    with suppress(OSError):
+        found = os.stat(path)
+        return found.st_size == state[0] and found.st_mtime_ns in (state[1], state[1] // 10**9 * 10**9)
+    return False
+
+
+def _read(size: int) -> bytes:
+    if len(content := sys.stdin.buffer.read(size)) < size:
+        raise OSError("the connection has ended")
+    return content
+
+
+def serve(server: object) -> None:
+    """An error ends the process, whose last words then say why."""
+    for line in sys.stdin.buffer:
+        request = json.loads(line)
+        print(MARK + json.dumps(getattr(server, request.pop("do"))(**request)), flush=True)
+
+
+if __name__ == "__main__":
+    try:
+        serve(Receiver())
+    except OSError as error:
+        sys.exit(f"evoring: {error}")

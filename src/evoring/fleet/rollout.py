@@ -1,0 +1,250 @@
+"""Takes all hosts through the same steps at once. One that fails is named, and the others go on.
+
+Nothing that runs is stopped until the new build is on the hosts and has been checked there. All that run another then
+stop together, and start together, so that two versions of the protocol never meet. See journal/fleets.md.
+"""
+
+import functools
+import os
+import resource
+import signal
+import tempfile
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Self, TypeVar
+
+from msgspec.structs import replace
+
+from evoring.client import Client
+from evoring.evaluate.project import snapshot, updates
+from evoring.evaluate.project.contents import differing, digest, some_of
+from evoring.fleet import build
+from evoring.fleet.bootstrap import BUILDS
+from evoring.fleet.hosts import Fleet, Host
+from evoring.fleet.session import Parcel, Session
+from evoring.launch.addresses import address
+from evoring.launch.folder import RingFolder
+from evoring.launch.invitation import for_joiners, merged
+from evoring.model.errors import EvoringError, InvalidInput, Unsure
+from evoring.model.files import STORE, write_run
+from evoring.model.search import Contacts, stays_inside
+from evoring.results.fork.folders import remembered
+
+T = TypeVar("T")
+
+ANSWER_S, LOOK_S = 3.0, 0.25
+STRAGGLERS_S = 20.0  # after which a new run begins without them
+
+
+class Rollout:
+    def __init__(self, folder: RingFolder, fleet: Fleet, tell: Callable[[str], None]) -> None:
+        self.failures: dict[str, str] = {}  # by host
+        self.sessions: list[Session] = []  # of the hosts that have not failed
+        self._folder, self._fleet, self._run, self._tell = folder, fleet, folder.load_run(), tell
+        self._opened: list[Session] = []
+
+    def __enter__(self) -> Self:
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for session in self._opened:
+            session.hang_up()
+        deadline = time.monotonic() + ANSWER_S
+        for session in self._opened:
+            session.close(max(0.0, deadline - time.monotonic()))
+
+    def connect(self, hosts: Sequence[Host], create: bool) -> None:
+        """Without `create`, it passes over the hosts that have no folder."""
+
+        def enter(session: Session) -> None:
+            folder = f"{self._fleet.remote_dir}/{self._fleet.name}/{session.host.name.replace(':', '_')}"
+            if found := session.call("enter", folder=folder, project=self._run.problem.directory, create=create):
+                session.address, session.has_project = found["address"], found["has_project"]
+
+        self._opened.extend(Session(self._fleet, host, needs_our_python=create) for host in hosts)
+        self.sessions = list(self._opened)
+        self._each(enter)
+        self.sessions = [each for each in self.sessions if each.address]
+
+    def bring_up(self, members: set[str]) -> None:
+        """Raises Unsure if an upgrade would leave most of the hosts that have been `members` behind."""
+        first_at = {each.address: each for each in reversed(self.sessions)}
+        for each in [each for each in self.sessions if first_at[each.address] is not each]:
+            self._fail(each, f"it is at {each.address}, like {first_at[each.address].host.name}")
+        files = build.files_for(updates.latest(self._run))
+        parcel = Parcel(f"{BUILDS}/{(name := build.name_of(files))}", files)
+        running = self._each(functools.partial(self._stage, parcel, name, self._invitation(self._contacts())))
+        run_file = self._invitation(Contacts())
+        setups = {each: digest([name, run_file, self._options(each)], 12).hex() for each in self.sessions}
+        outdated = [each for each in self.sessions if running[each] not in (None, setups[each])]
+        current = [each for each in self.sessions if running[each] == setups[each]]
+        if outdated and not current and 2 * (ready := len(members - self.failures.keys())) <= len(members):
+            raise Unsure(
+                f"only {ready} of {len(members)} hosts are ready for the new build or settings, so none was restarted. "
+                "Mend the others, or take them out of the ring and of the file"
+            )
+        contacts = self._contacts()
+        self._folder.note_contacts(merged(contacts, self._folder.contacts()))
+        joins = [word for each in contacts.peers for word in ("--join", each)]
+        with _uninterrupted():
+            if outdated:
+                self._tell(f"Restarting {len(outdated)} of the hosts with the new build or settings.")
+                self._each(lambda each: each.ask("stop"), outdated)
+            self._each(self._send_the_update)
+            self._each(lambda each: each.ask("start", setup=setups[each], options=[*self._options(each), *joins]))
+
+    def send_the_update(self) -> None:
+        self._each(self._send_the_project)
+        self._each(self._send_the_update)
+
+    def bring_down(self) -> None:
+        def stop(session: Session) -> None:
+            has_run = session.call("attach", build="") and session.ask("stop")
+            self._tell(f"{session.host.name}: {'saved and stopped' if has_run else 'was not running'}")
+
+        self._each(stop)
+
+    def await_peers(self, begin: Callable[[Client, int], None], patience_s: float) -> None:
+        """Until each host has a peer in the ring. `begin` starts a new run with so many peers, or raises Unsure."""
+        began, waiting, first_answer = time.monotonic(), list(self.sessions), float("inf")
+        while waiting:
+            looks = self._each(self._look, waiting)
+            waiting = [each for each in waiting if each in looks and looks[each][1]]
+            answering = [http for http, why in looks.values() if http and why]
+            first_answer = min(first_answer, time.monotonic()) if answering else first_answer
+            is_late = time.monotonic() - first_answer > STRAGGLERS_S
+            if len(waiting) == len(self.sessions) and answering and (is_late or len(answering) == len(waiting)):
+                with suppress(Unsure), Client(self._run, answering, timeout_s=2 * ANSWER_S) as client:
+                    client.folder = self._folder.path
+                    begin(client, 1 if is_late else len(answering))
+            if time.monotonic() - began > patience_s:
+                for each in waiting:
+                    self._fail(each, f"{looks[each][1]}. Its launcher goes on trying")
+                return
+            time.sleep(LOOK_S * bool(waiting))
+
+    def _look(self, session: Session) -> tuple[str, str]:
+        """An address that answers, if any, and what the host is waited for, if anything."""
+        found = session.ask("look")
+        if not found["is_alive"]:
+            raise Unsure(found["last_words"] or "its launcher has ended")
+        for http in found["http"][:1]:
+            try:
+                with Client(self._run, http, timeout_s=ANSWER_S) as client:
+                    peer = client.this_peer()
+            except EvoringError as error:
+                return "", f"its peer runs, but does not answer this machine ({error})"
+            if peer.id is None or not peer.restart:
+                return http, "its peer has not entered the ring yet"
+            self._tell(f"{session.host.name}: peer {peer.id} runs at {session.address}")
+            return http, ""
+        return "", f"no peer runs yet ({found['last_words']})"
+
+    def _stage(self, parcel: Parcel, name: str, invitation: str, session: Session) -> str | None:
+        self._send(session, parcel, "evoring and the packages")
+        self._send_the_project(session)
+        if session.host.name == self._fleet.importer:
+            self._send(session, self._backup, "the backup")
+        session.call("attach", build=name)
+        variables = {each: os.environ[each] for each in self._run.project.environment if each in os.environ}
+        running: str | None = session.ask("check", invitation=invitation, variables=variables)
+        return running
+
+    def _send_the_project(self, session: Session) -> None:
+        self._send(session, self._snapshot, "the project", lambda: for_joiners(self._run))
+        if not session.has_project:
+            self._send(session, self._inputs, "the inputs", self._require_inputs)
+
+    def _send_the_update(self, session: Session) -> None:
+        """Peers take it up at once, so it comes after its files and its packages."""
+        signed = self._folder.path.glob(f"{STORE}/update-{self._run.run_id}.json")
+        session.send(parcel := Parcel(f"project/{STORE}", {each.name: each for each in signed}), session.lacks(parcel))
+
+    def _send(self, session: Session, parcel: Parcel, what: str, require: Callable[[], object] = lambda: None) -> None:
+        if lacking := session.lacks(parcel):
+            require()
+            if (megabytes := sum(parcel.states[name][0] for name in lacking) / 1e6) >= 1:
+                self._tell(f"{session.host.name}: copying {what}, {megabytes:,.0f} MB")
+            session.send(parcel, lacking)
+
+    @functools.cached_property
+    def _snapshot(self) -> Parcel:
+        run = updates.latest(self._run)
+        names = [name for name, entry in run.project.files.items() if entry]
+        store = snapshot.store(run, self._folder.path)
+        return Parcel(f"project/{STORE}/{run.snapshot}/files", {name: store / name for name in names})
+
+    @functools.cached_property
+    def _inputs(self) -> Parcel:
+        """Those that lie inside the project. Any other must be on each host already."""
+        problem, files = self._run.problem, build.Files()
+        for name in filter(stays_inside, map(os.path.normpath, filter(None, (*problem.inputs, problem.seed_from)))):
+            if not name.startswith("~") and os.path.exists(top := problem.path_of(name)):
+                files |= {name + each.removeprefix(top): Path(each) for each in snapshot.input_files(problem, name)}
+        return Parcel("project", files)
+
+    @functools.cached_property
+    def _backup(self) -> Parcel:
+        top = remembered(self._folder) or Path(os.devnull)
+        return Parcel("backup", {str(each.relative_to(top)): each for each in top.rglob("*") if each.is_file()})
+
+    @functools.cached_property
+    def _changed_inputs(self) -> list[str]:
+        return differing(self._run.project.inputs, snapshot.input_digests(self._run.problem))
+
+    def _require_inputs(self) -> None:
+        if self._changed_inputs:
+            raise InvalidInput(f"{some_of(self._changed_inputs)} has changed here since the run began; undo that")
+
+    def _contacts(self) -> Contacts:
+        hosts, fleet = [each.address for each in self.sessions], self._fleet
+        peers, http = (tuple(address(each, port) for each in hosts) for port in (fleet.port, fleet.http_port))
+        return merged(Contacts(peers, http))
+
+    def _invitation(self, contacts: Contacts) -> str:
+        with tempfile.TemporaryDirectory(prefix=".evoring-") as scratch:
+            write_run(replace(self._run, copied_from=(), contacts=contacts), path := Path(scratch, "invitation.toml"))
+            return path.read_text(encoding="utf-8")
+
+    def _options(self, session: Session) -> list[str]:
+        fleet, host = self._fleet, session.host
+        given = {"host": session.address, "port": fleet.port, "http-port": fleet.http_port, "zone": host.zone}
+        given |= {"evaluators": fleet.evaluators, "from": "backup" * (host.name == fleet.importer)}
+        return [f"--{name}={value}" for name, value in given.items() if value]
+
+    def _each(self, step: Callable[[Session], T], sessions: Iterable[Session] | None = None) -> dict[Session, T]:
+        results: dict[Session, T] = {}
+
+        def take(session: Session) -> None:
+            try:
+                results[session] = step(session)
+            except (EvoringError, OSError) as error:
+                self._fail(session, str(error))
+
+        chosen = list(self.sessions if sessions is None else sessions)
+        threads = ThreadPoolExecutor(len(chosen) or 1)
+        try:
+            list(threads.map(take, chosen))
+        finally:
+            threads.shutdown(wait=False)  # after Ctrl-C, they end as their sessions close
+        return results
+
+    def _fail(self, session: Session, why: str) -> None:
+        self.failures[session.host.name] = why
+        self.sessions.remove(session)
+        self._tell(f"{session.host.name}: FAILED: {why}")
+
+
+@contextmanager
+def _uninterrupted() -> Iterator[None]:
+    """Ctrl-C would leave the ring stopped."""
+    before = signal.signal(signal.SIGINT, lambda *_: None)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGINT, before)
