@@ -49,6 +49,8 @@ class Activity:
         self.lock = threading.RLock()
         self._tree, self._watch = tree, inotify.Watch()
         self.own = Openings()
+        self.has_news = True  # events may have been taken since the call began
+        self.poll = (events := select.poll()).poll  # for those that have not
         self.listed: set[str] = set()  # folders
         self._traffic: dict[str, Traffic] = {}
         self.between: dict[str, Traffic] = {}  # that of the snapshot's data, from the last call's end to this one
@@ -56,11 +58,13 @@ class Activity:
         self.read_between: set[str] = set()  # by a thread of this process
         self.ended_ns = time.time_ns()
         self._names: dict[str, str | None] = {}  # by path; None if it is not watched
-        self._began_ns, self._has_gaps = 0, False
+        self.began_ns, self._has_gaps = 0, False
         self._before: Listing = {}  # only without inotify
         self._was_news = True  # the last event
         self._draft: tuple[int, Traffic] | None = None  # the last written file that has lost its name, by the cookie
         tree.on_exempt = self._remove
+        if not self._watch.is_blind:
+            events.register(self._watch.descriptor, select.POLLIN)
 
     @property
     def is_blind(self) -> bool:
@@ -85,13 +89,14 @@ class Activity:
     def begin(self) -> set[str]:
         """Gives the names of what was written since the last call began."""
         before = self.so_far()
-        self._traffic, self._began_ns, self._has_gaps = {}, time.time_ns(), False
+        self._traffic, self.began_ns, self._has_gaps = {}, time.time_ns(), False
         if self._watch.is_blind:
             self._before = self._listing()
         self.between, self._since_the_end = self._since_the_end, {}
         self.read_between = set(filter(self.own.has_read, self.between))
         self.own.forget()
         self.listed.clear()
+        self.has_news = bool(before or self.between or self._watch.is_blind)
         return {name for name, each in before.items() if each.is_written}
 
     def end(self) -> dict[str, Traffic]:
@@ -129,6 +134,7 @@ class Activity:
 
     def _take(self) -> dict[str, Traffic]:
         """Many evaluators do the same to the same files, and each gets the events of all. So repeats are skipped."""
+        self.has_news = True
         for path, kinds in self._watch.events(lambda: self._was_news):
             self._was_news = bool(kinds & (CREATED | REMOVED))
             if path is None:
@@ -203,7 +209,7 @@ class Activity:
 
     def _is_new(self, name: str) -> bool:
         with suppress(OSError):
-            return os.lstat(self._tree.path_of(name)).st_mtime_ns > self._began_ns
+            return os.lstat(self._tree.path_of(name)).st_mtime_ns > self.began_ns
         return False
 
     def _listing(self) -> Listing:

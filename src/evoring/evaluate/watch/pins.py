@@ -47,7 +47,7 @@ class Pins:
         self._sound: dict[str, State] = {}
         self._reads = Counter[str]()
         self._streaks: dict[str, tuple[int, int]] = {}  # the last evaluation that read it, and how many in a row had
-        self._calls = self._code_streak = 0
+        self.calls = self._code_streak = 0
         self.is_swept = False  # the last call has met what looks like a search of the whole project
         self._touched: set[str] = set()
         self._modules: set[str] = set()
@@ -57,6 +57,11 @@ class Pins:
         self._is_remote = is_on_a_network(tree.root)
         self._folders: dict[str, State | None] = {}
         self._links_may_differ = self._has_scored = False
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether a call that touches nothing, and meets no event, would leave no mark here but its count."""
+        return self.usual == {"/"} and not (self._missing or self._is_remote)
 
     def survey(self) -> None:
         """Finds what has changed before the watching began."""
@@ -122,7 +127,7 @@ class Pins:
 
     def _note_changes(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> None:
         tree = self._tree
-        self._calls += is_an_evaluation
+        self.calls += is_an_evaluation
         for name in (*call.changed_before, *(name for name, file in traffic.items() if file.is_changed)):
             if name in tree.folders:
                 self._missing |= {each for each in tree.entries if each.startswith(f"{name}/")}
@@ -281,7 +286,7 @@ class Pins:
         if self._reads[name] >= MANY_READS or is_guessed or (self.is_swept and not call.has_used(name)):
             return
         last, streak = self._streaks.get(name, (0, 0))
-        self._streaks[name] = self._calls, (streak := streak + self._calls - last if last >= self._calls - 1 else 1)
+        self._streaks[name] = self.calls, (streak := streak + self.calls - last if last >= self.calls - 1 else 1)
         self._reads[name] += call.runs_programs or not self._reads[name]
         if call.has_used(name) or (call.is_a_load and call.runs_programs) or streak >= STRIKES:
             self._reads[name] = MANY_READS

@@ -29,6 +29,10 @@ class Preparations:
         """By the last load in this folder, whatever its snapshot."""
         return bool(self._ledger.read(self._mark))
 
+    @property
+    def are_watched(self) -> bool:
+        return self._watch is not None
+
     def note(self, use: Use, path: str) -> None:
         if use in (Use.WRITE, Use.PASS, Use.MENTION) and not f"{path}/".startswith(tuple(audit.temporary)):
             self._has_existed.setdefault(path, os.path.exists(path))

@@ -11,7 +11,6 @@ Any other is made again. That takes a new process if it has read something wrong
 """
 
 import os
-import resource
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -29,6 +28,7 @@ from evoring.evaluate.watch.helpers import Helpers
 from evoring.evaluate.watch.pins import Pins
 from evoring.evaluate.watch.preparations import Preparations
 from evoring.evaluate.watch.stale import StaleFiles
+from evoring.evaluate.watch.streak import Streak, ended_programs
 from evoring.evaluate.watch.tree import Tree
 from evoring.evaluate.watch.turns import Claim, Turns
 from evoring.evaluate.watch.working_folder import HELD, STALE, Kind, Verdict, WorkingFolder
@@ -38,6 +38,7 @@ from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 QUIET_TURNS = 20  # in a row, or as many as take SLOW_REFERENCE_S, after which calls run side by side again
 GLANCE_S = 2.0  # of quiet turns, with the waits for them, end those that are only for a look at a log
 FOREIGN_FILES, MOST_LOOKS = 8, 100_000
+_EVALUATION = Kind.EVALUATION  # a member of an enumeration is slow to look up
 _EDITED = (
     "the problem reads {}, which the run's snapshot has otherwise or lacks. Undo that change; the snapshot's files are "
     "in {}. `evoring update --same-fitness` takes up an edit that changes no score. If the problem itself writes such "
@@ -73,7 +74,7 @@ class Project(WorkingFolder):
         self._queued_at = 0.0
         self._reads_code = self._ledger.read(ledger.READS_CODE)
         self._may_be_first = True
-        self._programs = 0
+        self._streak = Streak(self._activity, self._turns)
         self._products: set[str] = set()
         self._lasting = ledger.Ledger(os.fsdecode(plan.lasting_ledger or plan.ledger))
         self._held: set[str] = set()
@@ -83,12 +84,25 @@ class Project(WorkingFolder):
         audit.listen_to_stat(self._note_look)
 
     def begin(self, kind: Kind, subject: bytes) -> None:
-        self._queued_at, self._subject = time.monotonic(), subject
+        streak = self._streak
+        self._kind, self._subject = kind, subject
+        if (call := streak.call) and (streak.is_fresh or streak.renew(call)):
+            self._call = call
+        else:
+            streak.pause()
+            self._begin_in_full(kind)
+
+    def pause(self) -> None:
+        if self._call is None:
+            self._streak.pause()
+
+    def _begin_in_full(self, kind: Kind) -> None:
+        self._queued_at = time.monotonic()
         while True:
             if self._takes_turns is None and kind is Kind.EVALUATION:
                 self._takes_turns = bool(self._ledger.read(ledger.TURNS))
             loads_in_turn = kind is Kind.LOAD and (self._ledger.read(kind.value) or self._preparations.are_expected)
-            self._kind, self._wants_a_turn = kind, bool(self._takes_turns if kind is Kind.EVALUATION else loads_in_turn)
+            self._wants_a_turn = bool(self._takes_turns if kind is Kind.EVALUATION else loads_in_turn)
             if has_lock := kind is Kind.EVALUATION and self._is_first() and self._turns.try_alone():
                 self._wants_a_turn = True
             else:
@@ -103,16 +117,24 @@ class Project(WorkingFolder):
                     self._takes_turns = True
                     self._turns.leave()
                     continue
-                self._call = Call(self._activity.own, kind is Kind.LOAD, self._wants_a_turn and has_lock)
-                self._call.runs_programs, self._call.held = self.runs_programs, self._held
-                self._call.changed_before, self._call.reads_code = changed, self._reads_code
-                self._call.logs, self._call.is_first = self._logs, self._may_be_first and self._call.is_alone
-                self._call.listed, self._call.usual = self._activity.listed, self._pins.usual
-                self._call.between, self._call.read_between = self._activity.between, self._activity.read_between
-                self._call.idle_since_ns = self._activity.ended_ns
+                call = Call(self._activity.own, kind is Kind.LOAD, self._wants_a_turn and has_lock)
+                call.runs_programs, call.held = self.runs_programs, self._held
+                call.changed_before, call.reads_code = changed, self._reads_code
+                call.logs, call.is_first = self._logs, self._may_be_first and call.is_alone
+                call.listed, call.usual = self._activity.listed, self._pins.usual
+                call.between, call.read_between = self._activity.between, self._activity.read_between
+                call.idle_since_ns = self._activity.ended_ns
                 audit.begin_call(file_clock_ns())
-                self._programs = _ended_programs()
+                self._streak.call, self._streak.programs = call if self._may_begin_a_streak else None, ended_programs()
+                self._call = call
                 return
+
+    @property
+    def _may_begin_a_streak(self) -> bool:
+        """Whether the judgement of a call that touches nothing, and meets no event, would do nothing."""
+        if self.runs_programs or self._held or self._may_be_first or self._preparations.are_watched:
+            return False
+        return self._takes_turns is False and self._pins.is_settled
 
     @contextmanager
     def _waiting(self) -> Iterator[None]:
@@ -127,6 +149,7 @@ class Project(WorkingFolder):
         self._preparations.note_use(use, path)
         if (call := self._call) is None or os.getpid() != self._pid:
             return
+        self._streak.call = None
         with self._activity.lock:
             if use is Use.RUN:
                 call.runs_programs = call.has_started_one = self.runs_programs = True
@@ -149,6 +172,7 @@ class Project(WorkingFolder):
 
     def _note_look(self, path: str) -> None:
         if (call := self._call) and path.startswith(self._tree.root) and len(call.looked_at) < MOST_LOOKS:
+            self._streak.call = None
             call.looked_at.add(name := self._tree.name_of(path))
             self._note_miss(call, name)
 
@@ -157,7 +181,7 @@ class Project(WorkingFolder):
             call.missed.add(name)
 
     def note_fork(self) -> None:
-        self.runs_programs = True
+        self.runs_programs, self._streak.call = True, None
         if call := self._call:
             call.runs_programs = call.has_started_one = True
 
@@ -170,9 +194,16 @@ class Project(WorkingFolder):
                     tell()
 
     def end(self, has_failed: bool) -> Verdict | None:
-        if self._call is None or os.getpid() != self._pid:
+        if self._call is None:
             return None
-        if not (self.runs_programs or self._call.is_a_load) and _ended_programs() != self._programs:
+        if not has_failed and self._streak.goes_on():
+            self._call = self.on_edit = None
+            self._pins.calls += self._kind is _EVALUATION
+            return None
+        self._streak.call = None
+        if os.getpid() != self._pid:
+            return None
+        if not (self.runs_programs or self._call.is_a_load) and ended_programs() != self._streak.programs:
             self.note_fork()  # native code has started one
         self.look()
         with self._activity.lock:
@@ -201,7 +232,7 @@ class Project(WorkingFolder):
         self._find_held(call, traffic)
         if call.is_a_load:
             self._logs.update(name for name in map(self._name_of, writers.logs) if name and call.is_a_log(name))
-        self._helpers.are_possible |= call.is_a_load and _ended_programs() != self._programs
+        self._helpers.are_possible |= call.is_a_load and ended_programs() != self._streak.programs
         call.has_helpers = self._helpers.after_a_call(not call.runs_programs and self._has_met_others(call, traffic))
         found = self._pins.judge(call, traffic, self._kind is Kind.EVALUATION)
         if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
@@ -409,10 +440,6 @@ class Project(WorkingFolder):
         if any(self._openings[name].bit_count() == 1 for name in opened):
             names = filter(self._tree.is_watched, map(self._tree.name_of, held_by_family()))
             call.held = self._held = {name for name in names if os.path.isfile(self._tree.path_of(name))}
-
-
-def _ended_programs() -> int:
-    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
 
 
 def _in_words(names: set[str]) -> str:

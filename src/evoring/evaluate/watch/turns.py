@@ -19,6 +19,9 @@ CLAIMS = ".evoring-machines"
 FIRST_PAUSE_S, NEXT_IN_LINE_PAUSE_S, LONGEST_PAUSE_S = 0.0002, 0.005, 0.05
 _TOGETHER, _ALONE = 0, 1  # the bytes before the tickets
 _RANGE = struct.Struct("hhqqi4x")  # struct flock
+_JOIN = _RANGE.pack(fcntl.F_RDLCK, os.SEEK_SET, _TOGETHER, 1, 0)
+_LEAVE = _RANGE.pack(fcntl.F_UNLCK, os.SEEK_SET, _TOGETHER, 2, 0)
+_ANY_OTHER, _FREE = _RANGE.pack(fcntl.F_WRLCK, os.SEEK_SET, _ALONE, 0, 0), struct.pack("h", fcntl.F_UNLCK)
 _GET, _SET = 36, 37  # F_OFD_GETLK and F_OFD_SETLK, which some builds of Python lack
 _NETWORKED = tuple(b"nfs cifs smb lustre gpfs beegfs ceph fuse. 9p virtiofs panfs weka afs gfs2 ocfs2".split())
 
@@ -26,6 +29,7 @@ _NETWORKED = tuple(b"nfs cifs smb lustre gpfs beegfs ceph fuse. 9p virtiofs panf
 class Turns:
     def __init__(self, folder: str) -> None:
         self.descriptor = os.open(folder, os.O_RDONLY)
+        self._is_held = False
 
     def enter(self, is_alone: bool, waiting: Callable[[], AbstractContextManager[object]]) -> bool:
         """Gives False if the file system has no locks."""
@@ -42,11 +46,26 @@ class Turns:
             return self._try(is_alone=True)
         return False
 
+    def try_together(self) -> bool:
+        """Takes or keeps the lock, unless another has a turn or waits. Call `leave` if it fails."""
+        try:
+            if not self._is_held:
+                self._is_held = True
+                fcntl.fcntl(self.descriptor, _SET, _JOIN)
+            return fcntl.fcntl(self.descriptor, _GET, _ANY_OTHER).startswith(_FREE)
+        except OSError:
+            return False
+
     def leave(self) -> None:
-        with suppress(OSError):
-            _lock(self.descriptor, fcntl.F_UNLCK, _TOGETHER, 2)
+        if self._is_held:
+            self._is_held = False
+            try:  # noqa: SIM105, as `suppress` costs as much as the call
+                fcntl.fcntl(self.descriptor, _SET, _LEAVE)
+            except OSError:
+                pass
 
     def _try(self, is_alone: bool) -> bool:
+        self._is_held = True
         _lock(self.descriptor, fcntl.F_RDLCK, _ALONE if is_alone else _TOGETHER)
         if is_taken := _is_locked(self.descriptor, *((_TOGETHER, 2) if is_alone else (_ALONE, 1))):
             self.leave()

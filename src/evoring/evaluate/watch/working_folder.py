@@ -63,6 +63,9 @@ class WorkingFolder(ABC):
     def end(self, has_failed: bool) -> Verdict | None:
         """None if the call counts, or if it has been ended before."""
 
+    def pause(self) -> None:  # noqa: B027
+        """Before the worker waits for anything."""
+
     @abstractmethod
     def pinned_name(self, path: str) -> str | None:
         """If it is a file of the snapshot that others may edit, and that the problem does not write."""

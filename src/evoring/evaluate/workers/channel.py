@@ -5,6 +5,7 @@ import os
 import select
 import socket
 import threading
+from collections.abc import Callable
 
 import msgspec
 
@@ -54,6 +55,7 @@ class Channel:
         self.stream = socket.socket(fileno=stream)
         self.doorbell = socket.socket(fileno=doorbell)
         self.is_fork = False
+        self.before_waiting: Callable[[], None] = lambda: None
         self._frames_read = self._rows_told = 0
         self._writable = select.poll()
         self._writable.register(stream, select.POLLOUT)
@@ -73,6 +75,7 @@ class Channel:
         return self.words[FRAMES_SENT] > self._frames_read
 
     def read(self) -> protocol.Request:
+        self.before_waiting()
         (length,) = LENGTH.unpack(_read_exactly(self.stream.fileno(), LENGTH.size))
         self._frames_read += 1
         return protocol.decode_request(_read_exactly(self.stream.fileno(), length))
@@ -92,6 +95,7 @@ class Channel:
                 del self._outgoing[: self.stream.send(self._outgoing, socket.MSG_DONTWAIT)]
             except BlockingIOError:
                 self.ring()
+                self.before_waiting()
                 self._writable.poll()
         self.words[FLUSHES] += 1
 

@@ -64,6 +64,8 @@ class Worker:
         self._tolerance, self._sign = settings.tolerance, settings.sign
         self._settings = settings
         self._channel = channel
+        if inputs.project:
+            channel.before_waiting = inputs.project.pause
         self._problem = loaded
         self._peer: int | None = None
         self._previous = 0
@@ -104,6 +106,7 @@ class Worker:
                 if has_outputs:
                     taker.call()
                 has_outputs = False
+                channel.before_waiting()
                 taker.wait()
                 continue
             priority, order, queued = taken

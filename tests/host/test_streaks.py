@@ -1,0 +1,79 @@
+"""Calls that touch nothing share one watch. The first that touches something is judged as any other."""
+
+import asyncio
+import contextlib
+import os
+
+import pytest
+
+from evoring.evaluate.watch.turns import Turns
+from tests.host.fixtures.changed_project import LIBC, NO_FANOTIFY, user
+from tests.host.fixtures.evaluator import job
+from tests.host.fixtures.working_folder import a_pool, before_any_python, home, is_held_for, outcome  # noqa: F401
+from tests.host.support import on_uvloop, until
+
+# ruff: noqa: F811
+
+COUNTS = (
+    "p = os.sys.modules['evoring.evaluate.watch.project'].Project; self.judged = []; "
+    "p._judge = lambda *each, plain=p._judge: self.judged.append(1) or plain(*each)"
+)
+JUDGED = "len(self.judged)"
+NATIVE = "c.read(d := c.open(b'a', 0), b := bytes(2), 1), c.close(d), b[:1]"
+
+
+async def in_a_streak(pool):
+    judged = [await outcome(pool, JUDGED) for _ in range(8)]
+    assert judged[-4] == judged[-1]
+
+
+@on_uvloop
+async def test_no_call_is_judged_in_a_streak_and_it_begins_again_after_a_touch(home):
+    with a_pool(home, COUNTS) as pool:
+        await in_a_streak(pool)
+        before = await outcome(pool, f"time.sleep(0.05), {JUDGED}")
+        assert await outcome(pool, f"open('a').read(), {JUDGED}") == before < await outcome(pool, JUDGED)
+        await in_a_streak(pool)
+
+
+@pytest.mark.parametrize("setting", ["", NO_FANOTIFY], ids=["fanotify", "inotify"])
+@pytest.mark.parametrize("read", ["open('a').read()", NATIVE, "shell('cat ?')", "c.system(b'cat a > /dev/null')"])
+@on_uvloop
+async def test_an_edit_is_in_no_score_although_a_streak_has_begun_since(home, monkeypatch, setting, read):
+    before_any_python(home, monkeypatch, setting)
+    with a_pool(home, f"{LIBC}; {COUNTS}") as pool:
+        await in_a_streak(pool)
+        user(home, "printf 2 > a")
+        await in_a_streak(pool)
+        assert is_held_for("a", await outcome(pool, read))
+
+
+@on_uvloop
+async def test_a_look_for_a_file_that_is_gone_is_in_no_score(home):
+    with a_pool(home, COUNTS) as pool:
+        assert await outcome(pool, "open('a').read()") == 1
+        await in_a_streak(pool)
+        user(home, "rm a")
+        assert is_held_for("a", await outcome(pool, "os.access('a', 0)"))
+
+
+@on_uvloop
+async def test_a_read_whose_events_another_thread_has_taken_ends_the_streak(home):
+    with a_pool(home, f"{LIBC}; {COUNTS}") as pool:
+        user(home, "printf 2 > a")
+        await in_a_streak(pool)
+        assert is_held_for("a", await outcome(pool, f"x := [{NATIVE}][-1], time.sleep(0.2), x"))
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+@on_uvloop
+async def test_another_gets_its_turn_during_a_streak(home, is_busy):
+    turns = Turns(str(home))
+    with a_pool(home, COUNTS) as pool:
+        await in_a_streak(pool)
+        if is_busy:  # for longer than the test may take, and with no wait for an order
+            pool.submit([job(100 + at, "time.sleep(0.1), 1") for at in range(1500)])
+            await pool.outputs()
+        entering = asyncio.create_task(asyncio.to_thread(turns.enter, True, contextlib.nullcontext))
+        await until(entering.done)
+        os.close(turns.descriptor)
