@@ -62,6 +62,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Evaluating in the real folder](real-folder.md) | Delete the private folders; compare what is read, and take turns for what is written |
 | | [Who used a file](who-used-a-file.md) | fanotify beside inotify, in place of guesses |
 | | [A call that touched nothing](untouched-calls.md) | It counts, whatever has happened in the project |
+| | [Calls that touch nothing share one watch](streaks.md) | One lock and one record for a streak of calls |
 | | [A real copy for each evaluator](isolation.md) | No watch where it is weakest: noisy runs that start programs |
 | | [What cannot be seen](what-cannot-be-seen.md) | Why some wrong scores are conditions, and where that argument failed |
 | | [When an update needs the user's word](rehearsed-updates.md) | Unless the text of `random` and `breed` proves that they change nothing |
