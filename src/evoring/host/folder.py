@@ -44,6 +44,7 @@ class DataFolder:
         self.path = path.absolute()
         self.real_path = os.path.realpath(path)
         self.is_fresh = True
+        self.is_old = False  # only an earlier release has used it
         self.peer = peer  # if none is given, the last that the folder has had
         self.ids = frozenset(() if peer is None else (peer,))  # all that it has had
         self.marks: set[str] = set()  # all that it has shown to this process
@@ -125,6 +126,7 @@ class DataFolder:
             for label in labels:
                 self._check(label)
                 self.is_fresh = False
+            self.is_old = max((int(each["version"]) for each in labels), default=FORMAT_VERSION) < FORMAT_VERSION
             if ids := _ids(labels):
                 last = _last(self.path, ids)
                 self.peer = last if self.peer is None else self.peer

@@ -200,7 +200,13 @@ class Lifetime:
 
     async def _qualify(self, handshake: Handshake) -> None:
         """Knock at the ring while the workers load the problem."""
-        knocking = asyncio.ensure_future(handshake.enter())
+
+        async def enter() -> None:
+            if self._setup.folder.is_old and not self._options.is_local:
+                await handshake.await_own_release(self._options.join)
+            await handshake.enter()
+
+        knocking = asyncio.ensure_future(enter())
         loading = asyncio.ensure_future(asyncio.to_thread(self._check_problem))
         try:
             await asyncio.gather(knocking, loading)

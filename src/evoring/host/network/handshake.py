@@ -29,12 +29,15 @@ SILENCE_S = 0.25
 SECOND_OPINION_S = 2.0  # after a refusal, how long the silent seeds have to say otherwise
 FIRST_KNOCKS_EVERY_S = 0.1
 LATER_KNOCKS_EVERY_S = 1.0
+OWN_RELEASE_S = 3.5  # a ring calls its absent members each second, and those it has given up every third
 SEEDS_PER_ROUND = 32
 KNOCKS_REMEMBERED = 1024
 
 _ECHO = slice(2, HEADER.size)  # a knock's salt and counter
 _ECHO_BYTES = HEADER.size - 2
 _STRANGER = struct.Struct(f">BB{_ECHO_BYTES}s8s")  # version, kind, echo, digest of the run id; shorter than any knock
+_UPGRADE_ALL = ". Stop every peer before you upgrade any, as `evoring up` does, or run the ring's release here"
+_UPGRADE_THIS = ". This machine has missed an upgrade: install the ring's release here, or repeat `evoring up`"
 
 
 class Refused(EvoringError):
@@ -47,6 +50,7 @@ class Handshake:
     ) -> None:
         self.last_knock = -float("inf")  # when a process of this run last knocked here, by the monotonic clock
         self.last_caller: tuple[str, int] | None = None  # whence the ring's last datagram came
+        self.other_caller: tuple[str, int] | None = None  # whence the last of another wire version came
         self._run = run
         self._terms = terms_of(run)
         self._run_digest = hashlib.blake2b(run.run_id.encode(), digest_size=8).digest()
@@ -56,6 +60,7 @@ class Handshake:
         self._seeds = dict.fromkeys(seeds)
         self._knocks: OrderedDict[bytes, str] = OrderedDict()
         self._refusals: dict[str, str] = {}
+        self._other_releases: dict[str, str] = {}  # those of the refusals that come from this very run
         self._is_welcome = False
         self._turns_away = False
         self._news = asyncio.Event()
@@ -65,6 +70,25 @@ class Handshake:
         await self._knock_until(lambda: bool(self._refusals), SILENCE_S, FIRST_KNOCKS_EVERY_S)
         await self._weigh_refusals()
         self._turns_away = True
+
+    async def await_own_release(self, last_seen: Sequence[str]) -> None:
+        """Before a folder is converted, which cannot be undone. Raises Refused if only another release answers.
+
+        So it waits longer than `enter`, and also knocks at whoever calls, since a ring looks for its absent members.
+        """
+        seeds, self._seeds = self._seeds, self._seeds | dict.fromkeys(last_seen)
+        for _ in range(int(OWN_RELEASE_S / FIRST_KNOCKS_EVERY_S)):
+            if self._is_welcome or self._has_heard_ring():
+                break
+            if self.other_caller:
+                self._seeds[str(Address(*self.other_caller[:2]))] = None
+            self._knock()
+            await asyncio.sleep(FIRST_KNOCKS_EVERY_S)
+        else:
+            for seed, reason in self._other_releases.items():
+                raise Refused(f"cannot join the peer at {seed}: {reason}. This peer's folder has not been changed")
+        self._seeds = seeds
+        self._refusals = {seed: reason for seed, reason in self._refusals.items() if seed in seeds}
 
     async def keep_knocking(self) -> None:
         """After `enter`: return at the first good contact, whenever that is. Raises Refused."""
@@ -168,6 +192,9 @@ class Handshake:
             return
         if version != WIRE_VERSION:
             self._refusals[seed] = f"it speaks wire version {version}, and this version of evoring {WIRE_VERSION}"
+            if run_digest == self._run_digest:
+                self._refusals[seed] += _UPGRADE_ALL if version < WIRE_VERSION else _UPGRADE_THIS
+                self._other_releases[seed] = self._refusals[seed]
         elif run_digest != self._run_digest:
             self._refusals[seed] = "it belongs to another run, with another secret"
         else:

@@ -10,7 +10,7 @@ from typing import Any, cast
 
 from evoring.host.network.challenges import Challenges
 from evoring.host.network.connections import SWEEP_S, Dialer, Listener
-from evoring.host.network.envelope import SALT, Kind, Postmaster, derive
+from evoring.host.network.envelope import SALT, WIRE_VERSION, Kind, Postmaster, derive
 from evoring.host.network.handshake import Handshake
 from evoring.host.network.packer import Packer
 from evoring.host.network.pieces import Parcel, Pieces, Poll, decode, encode
@@ -77,6 +77,8 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._datagrams = cast(asyncio.DatagramTransport, transport)
 
     def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
+        if data and data[0] != WIRE_VERSION:
+            self.handshake.other_caller = addr
         if len(data) > 1 and data[1] <= Kind.ANSWER:
             if (reply := self.handshake.receive(data)) is not None:
                 self._transmit(reply, addr)
