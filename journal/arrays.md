@@ -10,7 +10,7 @@ A network of 2,132 weights took 45 KB of decimal digits, each of which Python pa
 | Where the numbers are | Verdict |
 |---|---|
 | In the structure, with a higher limit | 250,000 numbers at 600 evaluations a second would write 800 MB of history a second, and put a megabyte into every vote. Not built |
-| A chain of seeds from the start, as in deep genetic algorithms | Small, but reading a candidate costs its whole ancestry, and for a distribution every score of the run. Not built |
+| A chain of seeds from the start, as in deep genetic algorithms | Small, but reading a candidate costs its whole ancestry, and for a [distribution](one-distribution.md) every score of the run. Not built |
 | A structure that names a stored base | A listed candidate would depend on another blob, which archives, repair, backups and forks would all have to keep. Not built |
 | A structure that names its parent, and the numbers as the result's weights | Chosen for large arrays |
 | Base64 in the structure | Chosen for up to 1,000 numbers |

@@ -54,6 +54,7 @@ PEER_PARTS = [
     "winner",
     "island_replication",
     "search",
+    "distribution",
     "restart",
     "termination",
     "reconfiguration",

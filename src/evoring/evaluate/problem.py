@@ -23,6 +23,7 @@ from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, Structure, fitness_of, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.generations import QUESTION, Distribution, Draw, decode_question
 from evoring.model.record import Record, Traits, seal, shown
 from evoring.model.search import ProblemSettings
 
@@ -160,7 +161,22 @@ def identity_of(problem: Problem) -> dict[str, str]:
 
 def breed(problem: Problem, rng: Random, parents: Sequence[Parent]) -> tuple[bytes, bytes]:
     """A new structure's id and JSON."""
-    structure = problem.breed(list(map(_candidate, parents)), rng) if parents else problem.random(rng)
+    if parents and parents[0].id == QUESTION:
+        return _answer(problem.distribution, *map(_candidate, parents))  # type: ignore[attr-defined]
+    return _named(problem.breed(list(map(_candidate, parents)), rng) if parents else problem.random(rng))
+
+
+def _answer(distribution: Distribution, question: Candidate, *parents: Candidate) -> tuple[bytes, bytes]:
+    """In place of a child's JSON; see `model.generations`."""
+    if isinstance(asked := decode_question(question.weights), Draw):
+        tag, structure = distribution.sample(parents[0], asked)
+        id, encoded = _named(structure)
+        return id, msgspec.msgpack.encode((tag, encoded))
+    generation, members = parents[0] if asked.has_generation else None, parents[asked.has_generation :]
+    return QUESTION, msgspec.msgpack.encode(distribution.advance(generation, members, asked))
+
+
+def _named(structure: Structure) -> tuple[bytes, bytes]:
     if job.fault:
         raise job.fault
     id = structure_id(structure)

@@ -174,6 +174,7 @@ class Loaded(Message, frozen=True):
     shared_bytes: int = 0  # of its memory, with the other forks of its server
     snapshot: str = ""  # this and the next are for the origin of its results
     code: str = ""
+    has_distribution: bool = False
 
 
 class Children(Message, frozen=True):

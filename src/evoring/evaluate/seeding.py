@@ -49,6 +49,7 @@ class Seeded:
         self._not_offered = self._seeds[::-1]
         named = "".join(entry.id + entry.weights_sha256 + entry.files_sha256 for entry in entries)
         digest = hashlib.sha256(named.encode()).hexdigest()
+        self.distribution = getattr(problem, "distribution", None)
         if hasattr(problem, "rescore"):
             self.rescore = problem.rescore
         self.identity = {**getattr(problem, "identity", {}), IDENTITY_KEY: digest[:16]}

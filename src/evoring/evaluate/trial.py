@@ -77,8 +77,12 @@ class Trial:
 
     @property
     def seed(self) -> int:
-        """A number below 2**31 for this evaluation's noise. Its threads and forks share it; a repeat has another."""
-        return int.from_bytes(hashlib.sha256(self._name.encode()).digest()[:4]) >> 1
+        """A number below 2**31 for this evaluation's noise. Its threads and forks share it; a repeat has another.
+
+        The two samples of a mirrored pair have the same, so that their difference has less noise.
+        """
+        name = (_worker.pair if _worker and self._kin else "") or self._name
+        return int.from_bytes(hashlib.sha256(name.encode()).digest()[:4]) >> 1
 
     @property
     def dir(self) -> Path:
@@ -231,6 +235,7 @@ class Trials:
         self.subject: tuple[bytes, bytes | None, str] | None = None  # id, structure and the suffix of its folder
         self.current: Trial | None = None
         self.has_resumed = False  # the last evaluation, from checkpoints
+        self.pair = ""  # names what the running evaluation shares its seed with
         self.kin = Kin()
 
     def begin(self, id: bytes, structure: bytes | None, suffix: str = "") -> None:
@@ -294,6 +299,12 @@ _worker: Trials | None = None
 def note_signal(*_: object) -> None:
     if _worker:
         _worker.was_signalled = True
+
+
+def share_the_seed(pair: str) -> None:
+    """With other evaluations that give this name, until it is taken back with an empty one. No repeat does."""
+    if _worker:
+        _worker.pair = "" if pair and protocol.CHECKING in os.environ else pair
 
 
 def has_a_trial() -> bool:

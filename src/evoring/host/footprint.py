@@ -37,6 +37,7 @@ KNOWN_ID_BYTES = 10  # on disk, with the unused room in its page
 ELITE_BYTES = 3000  # in the index and the store
 NOTABLE_SHARE = 0.25
 ISLANDS_BYTES = 1e9  # on one peer, unless that would hold fewer than the next
+LEADERS_NUMBERS, FEWEST_LEADERS, MOST_LEADERS = 500_000, 8, 64  # with large arrays; see journal/arrays.md
 FEWEST_MEMBERS, FEWEST_ENTRIES = 4, 12  # on a peer, and in a segment
 SMALL_ISLAND = 8
 OPEN_RING_PEERS = 10  # for a run file that gives no count
@@ -55,6 +56,8 @@ class Need:
 def fitted(run: Run, chosen: Collection[str]) -> dict[str, float]:
     """Other defaults, by their dotted names, where candidates are large. What the user has `chosen` stays."""
     size, islands, archive = run.candidate_bytes, run.islands, run.archive
+    if numbers := int(run.identity.get(limits.LARGE_ARRAYS, 0)):
+        return {name: value for name, value in _for_arrays(run, numbers).items() if name not in chosen}
     if size <= limits.INLINE_BYTES:
         return {}
     changes: dict[str, float] = {}
@@ -75,6 +78,18 @@ def fitted(run: Run, chosen: Collection[str]) -> dict[str, float]:
 
     fit("archive.size", archive.size, 1 + bisect.bisect(range(2, archive.size + 1), False, key=crowds_out_submits))
     return changes
+
+
+def _for_arrays(run: Run, numbers: int) -> dict[str, float]:
+    """While a search improves, most results are among a thousand leaders, and each would store its arrays."""
+    size = min(max(LEADERS_NUMBERS // numbers, FEWEST_LEADERS), MOST_LEADERS)
+    islands = {} if run.problem.objectives or run.problem.niches else {"islands.population": size}
+    return islands | {
+        "islands.count": 1,
+        "islands.founders": FEWEST_LEADERS,
+        "islands.parents": 2,
+        "archive.size": size,
+    }
 
 
 def with_fitted(run: Run, chosen: Collection[str], tell: Callable[[str], None]) -> Run:

@@ -80,6 +80,7 @@ class ProblemSettings(Section, frozen=True):
     prune_after: Annotated[float, Meta(gt=0, le=1e18)] = 3.0  # the first step at which it may
     trials_dir: str = ""  # for checkpoints and rungs; empty: in the launcher's folder, or else in the peer's
     checkpoint_mb: Annotated[float, Meta(gt=0, le=1e12)] = 20_000.0  # for each evaluation
+    method: Literal["auto", "es", "islands"] = "auto"  # of a function with a space; see `optimize/methods/choice.py`
 
     def __post_init__(self) -> None:
         if (cells := math.prod(self.niches)) > limits.NICHES:

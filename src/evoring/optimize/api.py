@@ -20,6 +20,7 @@ from evoring.model.checks import convert
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import FUNCTION_ISLANDS, function_islands
 from evoring.model.search import Count, Direction, IslandSettings, ProblemSettings, Search, Seconds, StopRules
+from evoring.optimize.methods.choice import IN_WORDS, method_for
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import Progress, Request, Shipment, aims_of
 from evoring.optimize.resuming import logs, natives
@@ -45,6 +46,7 @@ class Options(TypedDict, total=False):
     duration_s: Seconds | None
     target_fitness: float | None
     evaluations_without_improvement: Count | None
+    method: Literal["auto", "es", "islands"]
     objectives: list[str] | dict[str, Direction] | None
     steps: dict[str, float]
     niches: list[int] | int | None
@@ -86,6 +88,9 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
     ----------
     evaluations, duration_s, target_fitness, evaluations_without_improvement
         When to stop: at the first that is met, counted over all calls. Give at least one.
+    method
+        "es" is an evolution strategy with one distribution for all workers, and "islands" breeds from populations.
+        By default the space and `noisy` decide, and the call says how.
     objectives
         Names for the 2 to 4 numbers that the function returns, or a dict of each name's "minimize" or "maximize".
         The result then has a `front`; `best`, `top` and the stop rules go by the first.
@@ -160,6 +165,7 @@ def _optimize(
     options, encoding = _checked(options, direction), Encoding(space)
     variables = options.pop("environment", [])
     search, listening = _search(direction, options), _listening(options)
+    bar = _bar_for(search, encoding, options.get("progress", True))
     identities = Identities(function, encoding, search.problem.noisy, options.get("version"), options.get("seed"))
     dir, identity = identities.choose(
         lambda each: options.get("dir") or _default_folder(function, each, direction, *aims_of(search.problem))
@@ -167,7 +173,6 @@ def _optimize(
     starts = _starts(points, options.get("start_from"), defaults, encoding, identities, search)
     folders = [Path(each) for each in (dir, *namesakes_of(dir), options.get("start_from")) if each]
     labels, fingerprint = identities.labels_for(folders), identities.fingerprint()
-    bar = ProgressBar(search.stop.evaluations, options.get("progress", True))
     with tempfile.TemporaryDirectory(prefix="evoring-", dir="/dev/shm", ignore_cleanup_errors=True) as scratch:
         if fingerprint and search.problem.noisy:
             fingerprint.hash(encoding.outline())  # for the paths among its choices
@@ -218,6 +223,13 @@ def _optimize(
     else:
         bar.show(Progress(result.evaluations, result.failures, result.best.fitness, None, result.standard_error), True)
     return result
+
+
+def _bar_for(search: Search, encoding: Encoding, is_visible: bool) -> ProgressBar:
+    bar, method = ProgressBar(search.stop.evaluations, is_visible), method_for(encoding, search.problem)
+    if is_visible and search.problem.method == "auto":
+        bar.note(f"searching with {IN_WORDS[method]}")
+    return bar
 
 
 def _listening(options: Options) -> Listening:

@@ -30,6 +30,7 @@ from evoring.evaluate.project.contents import file_clock_ns, some_of
 from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.evaluate.workers.probe import check_identity
 from evoring.host.folder import EVENTS, LAUNCHER_LOCK
+from evoring.host.footprint import with_fitted
 from evoring.launch import resume
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
@@ -345,7 +346,7 @@ def _created(folder: RingFolder, request: Request, reason: str) -> Run:
         _note(f"{some_of(unread)} cannot be compared, so a later call evaluates all again, or asks you to vouch for it")
     if request.voucher and not request.earlier:
         _note(f'version="{request.voucher}" has no effect, as this is a new search')
-    run = with_snapshot(create_run(request.search, request.peers or 1, request.identity))
+    run = with_fitted(with_snapshot(create_run(request.search, request.peers or 1, request.identity)), (), _ignore)
     write_run(run := opening.with_shipment(folder, run, request, _note), folder.run_file)
     return run
 

@@ -6,6 +6,7 @@ import pkgutil
 from argparse import Namespace
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from dataclasses import is_dataclass
+from functools import cached_property
 from numbers import Real
 from pathlib import Path
 from random import Random
@@ -21,9 +22,12 @@ from evoring.evaluate.workers import sharing
 from evoring.evaluate.workers.devices import SLOT
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.errors import InvalidInput
+from evoring.model.generations import Distribution, is_a_generation
 from evoring.model.search import ProblemSettings
 from evoring.optimize.methods.blackboard import Blackboard
-from evoring.optimize.methods.portfolio import AXES, Portfolio
+from evoring.optimize.methods.choice import continuous_axes, method_for
+from evoring.optimize.methods.gradient import Gradient
+from evoring.optimize.methods.portfolio import Portfolio
 from evoring.optimize.methods.surrogate import Array
 from evoring.optimize.methods.tradeoffs import TradeOffs, losses_of
 from evoring.optimize.space import Space
@@ -34,7 +38,6 @@ from evoring.optimize.spaces.mutations import Mutations
 EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
 MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead
 SLOTS = 4096
-CONTINUOUS_LEVELS = 1000  # of an integer, which CMA-ES then moves as a float
 LEAST_STANDINGS = 10
 REMEMBERED_POINTS, REMEMBERED_NUMBERS = 2048, 1_000_000
 
@@ -51,14 +54,8 @@ class FunctionProblem:
         self._signs: tuple[float, ...] = ()
         self._sign = -1.0
         self._blackboard: Blackboard | None = None
-        lengths = {axis.used_if.axis for axis in self._encoding.axes if axis.used_if}
-        self._continuous = np.array(
-            [
-                axis.ordered and at not in lengths and not 0 < axis.levels < CONTINUOUS_LEVELS
-                for at, axis in enumerate(self._encoding.axes)
-            ],
-            bool,
-        )
+        self.distribution: Distribution | None = None
+        self._continuous = np.array(continuous_axes(self._encoding), bool)
         self._points: dict[str, bytes] = {}  # of recent parents, by id
         self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
         self._mutations = Mutations()
@@ -69,15 +66,17 @@ class FunctionProblem:
         if self._encoding.large:
             self.rescore = lambda candidate: self.evaluate(candidate.structure, [candidate])
 
+    @cached_property
+    def _gradient(self) -> Gradient:
+        """Its samples may still wait when a search is resumed with another method."""
+        return Gradient(self._encoding)
+
     def use_settings(self, settings: ProblemSettings) -> None:
         self._signs, self._sign = settings.signs, settings.sign
-        is_plain = not (settings.objectives or settings.niches)
-        if (
-            is_plain
-            and not self._encoding.large
-            and self._continuous.sum() in AXES
-            and (root := os.environ.get(TRIALS))
-        ):
+        if (method := method_for(self._encoding, settings)) in ("gradient", "cma"):
+            self.distribution = self._gradient
+            self._gradient.is_noisy = settings.noisy
+        elif method == "both" and (root := os.environ.get(TRIALS)):
             # A later call of `minimize` takes the folder of the trials as the sign that the function uses them.
             home = Path(root).parent if settings.is_a_call else Path(root)
             self._blackboard = Blackboard(home / f"portfolio-{structure_id([os.uname(), self.identity]).hex()}")
@@ -89,6 +88,8 @@ class FunctionProblem:
         return self._encoding.decode(self._from_rungs(rng) or self._random_point(rng))
 
     def _random_point(self, rng: Random) -> list[float]:
+        if isinstance(self.distribution, Gradient):
+            return self.distribution.near_the_start(rng.getrandbits(63))
         point = [rng.random() for _ in self._encoding.axes]
         for each in self._encoding.arrays:
             if isinstance(each, SmallArray) and not each.is_uniform:
@@ -132,8 +133,11 @@ class FunctionProblem:
         return self._encoding.decode(point)
 
     def _with_large_arrays(self, large: LargeArrays, structure: Structure, parents: Sequence[Candidate]) -> Result:
-        with large.holding(weights := self._weights_of(large, structure, parents)):
-            result = self._call(structure)
+        try:
+            with large.holding(weights := self._weights_of(large, structure, parents)):
+                result = self._call(structure)
+        finally:
+            trial.share_the_seed("")
         if result.files is not None or len(result.weights):
             raise InvalidInput(
                 "the weights of a result are the space's large arrays, so the function can add no others"
@@ -146,6 +150,9 @@ class FunctionProblem:
         if not (recipe := large.recipe).parent:
             return large.stepped(large.start, recipe.number)
         for parent in parents:
+            if parent.id == recipe.parent and is_a_generation(parent):
+                trial.share_the_seed(str(recipe._replace(number=recipe.number >> 1)))
+                return self._gradient.weights(parent, recipe.number)
             if parent.id == recipe.parent:
                 return large.stepped(np.frombuffer(parent.weights, SINGLE), recipe.number, is_a_mutation=True)
             if parent.structure == structure and parent.weights:

@@ -17,6 +17,7 @@ import msgspec
 from evoring.model import elites
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
+from evoring.model.generations import best_of
 from evoring.model.record import Record
 from evoring.peer import healing
 from evoring.peer.archive import best_copy, catalogue
@@ -62,6 +63,7 @@ class Inventory(Message, frozen=True):
     has_read_undeclared: bool = False  # from a file beside the database
     acknowledged: Sequence[int] = ()  # from a live peer: the keys that are fresh, or all that it knows
     doubted: Sequence[Held] = ()  # from a live peer: what its spool would give, if it were stopped now
+    generation: Record | None = None  # the best of those in the states
 
 
 def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
@@ -84,7 +86,11 @@ def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
         raise sqlite3.DatabaseError("a column has a value of another type") from None
     index, healed = leaders.read(connection), healing.read(connection)
     verdict = meta.get(connection, catalogue.VERDICT_KEY, catalogue.Verdict) or catalogue.Verdict()
-    return Inventory(peer, *stored.read(connection), index, held, states, healed=healed, verdict=verdict)
+    generation = best_of(
+        *(blobs.get(connection, owner, ref) for owner, each in states if (ref := each.head.generation))
+    )
+    found = Inventory(peer, *stored.read(connection), index, held, states, healed=healed, verdict=verdict)
+    return msgspec.structs.replace(found, generation=generation)
 
 
 def acknowledged(connection: sqlite3.Connection) -> Iterator[int]:

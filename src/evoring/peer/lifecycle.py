@@ -334,6 +334,8 @@ class Lifecycle:
             node.progress_reporter,
         ):
             ctx.spawn(part.run())
+        if node.distribution:
+            ctx.spawn(node.distribution.run())
         ctx.spawn(node.stock.run(node.lookup.knows_its_best))
         ctx.spawn(note_healing(ctx, node.register, node.progress, lambda: node.state.losses))
         ctx.on_evolving(node)

@@ -31,6 +31,7 @@ from evoring.peer.consensus.reconfigure import Reconfigurer
 from evoring.peer.consensus.recovery import Recovery
 from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
+from evoring.peer.distribution import Owner
 from evoring.peer.inventory import Inventories
 from evoring.peer.island_replication.manifest import SavedState
 from evoring.peer.island_replication.replica import SavedStateReplica
@@ -131,6 +132,7 @@ class Node:
         self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._without_a_catalogue)
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
+        self._wire_the_distribution(scatter, ports.evaluator)
         self._wire_the_contests(ports.evaluator)
         self.stock = Stock(ctx, scatter, self._named_bundles)
         self.inventories = Inventories(ctx, self.register, self.state, self.replicator, lambda: self.catalogue)
@@ -298,13 +300,17 @@ class Node:
             self.losses,
         )
 
+    def _wire_the_distribution(self, scatter: ScatterGather, evaluator: Evaluator) -> None:
+        parts = self.state, self.breeder, self.transfer.uplink, lambda: self.progress_reporter.evaluations
+        self.distribution = Owner(self.ctx, scatter, *parts) if evaluator.has_distribution else None
+
     def _wire_the_contests(self, evaluator: Evaluator) -> None:
         def progress() -> tuple[int, float]:
             return self.progress_reporter.evaluations, self.progress.elapsed_s
 
         repeats = Repeats(self.ctx, self.register, self.lookup, evaluator)
         parts = self.index, self.leader_poll, self.lookup, self.writer, repeats
-        self.contests = Contests(self.ctx, self.register, *parts, progress)
+        self.contests = Contests(self.ctx, self.register, *parts, progress, lambda: self.breeder.sampler.centre)
 
     def _named_bundles(self) -> list[Bundle | None]:
         best, committed = self.lookup.best_record, self.replicator.committed
@@ -316,6 +322,7 @@ class Node:
             *self.state.bundles(committed.manifest.version.step if committed else 0),
             *self.replicator.bundles_offered(),
             *(record.bundle for record in (*self.breeder.parents, *self.earlier.refused, best) if record),
+            centre.bundle if (centre := self.breeder.sampler.centre) else None,
         ]
 
     def _adopt(self, owner: int, snapshot: SavedState) -> None:

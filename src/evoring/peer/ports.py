@@ -123,6 +123,7 @@ class Evaluator(Protocol):
     slots: int  # how many jobs run at once
     timeout_s: float  # for one job; a new value also holds for those that have begun
     rescores: bool  # whether the problem has `rescore`
+    has_distribution: bool  # likewise; see `model.generations`
     has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
 
     @property

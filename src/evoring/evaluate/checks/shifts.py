@@ -23,6 +23,7 @@ from evoring.evaluate.checks.samples import Exchange, News
 from evoring.evaluate.checks.shift_test import FIRM, Shift, ShiftTest, begin_test
 from evoring.evaluate.checks.state import CheckState, Standing, Tested
 from evoring.model.baseline import Baseline, Flagged
+from evoring.model.limits import LARGE_ARRAYS
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.peer.context import Context
@@ -111,7 +112,7 @@ class Shifts:
         if self.holds_results:
             body = record.open()
             first = without_draws(body.structure, body.origin.time if body.origin else 0.0, seconds)
-            await self._maker.precede(worker, first, has_parents and not self._run.problem.is_a_call, self.slots)
+            await self._maker.precede(worker, first, has_parents and self._may_inherit, self.slots)
         return self._maker.is_too_early(worker, seconds)
 
     async def admit(self, worker: Subject, has_new_inputs: bool) -> None:
@@ -150,7 +151,7 @@ class Shifts:
             at = results.job - order.job
             latest = without_draws(order.structures[at], results.began[0], results.seconds[0])
             for worker in self._in_turn()[:due]:
-                inherits = bool(order.parents[at]) and not self._run.problem.is_a_call
+                inherits = bool(order.parents[at]) and self._may_inherit
                 worker.spawn(self._maker.grow(worker, latest, inherits))
         if self._now() - self._told_at > TELL_EVERY_S:
             self._gossip()
@@ -182,6 +183,10 @@ class Shifts:
     @property
     def _can_verify(self) -> bool:
         return self._has_a_test and (self._is_quick or self._results >= SLOW_ROUNDS * self.slots)
+
+    @property
+    def _may_inherit(self) -> bool:
+        return not self._run.problem.is_a_call or LARGE_ARRAYS in self._run.identity
 
     @property
     def _is_quick(self) -> bool:

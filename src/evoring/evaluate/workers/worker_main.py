@@ -29,6 +29,7 @@ from evoring.evaluate.workers.worker import Worker
 from evoring.evaluate.workers.writers import Writers, appending_to_logs
 from evoring.model.candidate import Problem
 from evoring.model.errors import InvalidInput
+from evoring.model.generations import Distribution
 from evoring.model.search import ProblemSettings
 
 NICENESS = 10
@@ -162,7 +163,8 @@ def _load_and_work(server: Server | None, request: Request, settings: ProblemSet
     os.setpriority(os.PRIO_PGRP, 0, os.getpriority(os.PRIO_PROCESS, 0) + NICENESS)
     channel = Channel(*request.descriptors[2:])
     rescores, origin = hasattr(loaded, "rescore"), (inputs.snapshot, inputs.code)
-    channel.tell(protocol.Loaded(identity, fingerprints, rescores, os.getpid(), shared_bytes, *origin))
+    samples = isinstance(getattr(loaded, "distribution", None), Distribution)
+    channel.tell(protocol.Loaded(identity, fingerprints, rescores, os.getpid(), shared_bytes, *origin, samples))
     gc.freeze()
     Worker(channel, loaded, inputs, writers, settings).work()
 

@@ -24,7 +24,7 @@ from evoring.optimize.spaces.parts import Cells, Part, Spare, outside
 Numbers: TypeAlias = NDArray[Any]
 
 DOUBLE, SINGLE = np.dtype("<f8"), np.dtype("<f4")
-USUAL_SCALE, SCALE_OF_RANGE = 0.1, 0.06
+SCALE_OF_RANGE = 0.1
 LINEAR_SCALES = 16  # an axis without both bounds is nearly linear within half as many scales of the start
 NEARLY_ONE = 1 - 1e-12
 
@@ -48,7 +48,8 @@ class ArrayPart(Part):
         self.width = np.where(self.is_bounded & (width > 0), width, 1.0)
         middle = np.where(self.is_bounded, self.low + self.width / 2, 0.0).clip(self.low, self.high)
         self.start = self._flat(space.start, middle)
-        self.scale = self._flat(space.scale, np.where(self.is_bounded, SCALE_OF_RANGE * self.width, USUAL_SCALE))
+        usual = self.size**-0.25  # as Glorot's for a square layer of this size
+        self.scale = self._flat(space.scale, np.where(self.is_bounded, SCALE_OF_RANGE * self.width, usual))
 
     def _flat(self, given: Any, default: Any) -> Numbers:
         return np.broadcast_to(default if given is None else np.ravel(given), self.size)

@@ -198,6 +198,7 @@ class Head(Message, frozen=True):
     unrepeated: tuple[tuple[bytes, ...], ...] = ()  # the refs of each record that has had no repeat, and of its parents
     sessions: bytes = b""  # a ref, once the vector has left some out; see `search/sessions.py`
     unlistable: tuple[int, ...] = ()  # places among the members, after any that are set aside; see `search/islands.py`
+    generation: bytes = b""  # a ref, if the search has a distribution
 
 
 class SetAside(NamedTuple):

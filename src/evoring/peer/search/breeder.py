@@ -71,6 +71,8 @@ class Breeder:
         self._repeats = repeats = Repeats(ctx, state.islands, migration, wake)
         self._suspects = Suspects(ctx, state, replicator, failures, self._claimant)
         self._breeding = Breeding(ctx, state, pace, repeats, failures)
+        self.sampler = self._breeding.sampler
+        pace.samples_ahead = self.sampler.ahead
         self._evaluating = evaluating = Evaluations(ctx, state, replicator)
         self._passing_on = PassingOn(
             ctx, evaluator, state, replicator, failures, evaluating, pace, wake, self._takes_work
@@ -187,6 +189,8 @@ class Breeder:
 
     def _on_outputs(self, outputs: list[Output]) -> None:
         """Results and failures are taken in the order in which they came, since failures in a row are counted."""
+        if self.sampler.is_on:
+            outputs = self.sampler.take(outputs, self._evaluating.child)
         ended = (each for each in outputs if not isinstance(each, Bred))
         for kind, some in itertools.groupby(ended, type):
             if kind is Evaluated:
@@ -201,7 +205,10 @@ class Breeder:
                     self._outcomes.on_failure(output)
         bred = [each for each in outputs if isinstance(each, Bred)]
         if children := bred and self._breeding.on_bred(bred):
-            self._claim(children)
+            if samples := [child.id for child in children if child.tag]:
+                self._on_granted(samples, self._allowance_for_children() - len(self._evaluating))
+            if len(samples) < len(children):
+                self._claim([child for child in children if not child.tag] if samples else children)
 
     def submit(
         self, id: bytes, structure: bytes, parents: tuple[Record, ...] = (), is_clients: bool = False

@@ -9,14 +9,17 @@ from evoring.peer.context import Context
 from evoring.peer.orders import Bred, Breed, Failed, Parents
 from evoring.peer.search.child import Child
 from evoring.peer.search.failures import Failures
+from evoring.peer.search.islands import OPEN
 from evoring.peer.search.pace import Pace
 from evoring.peer.search.repeats import MANY, Repeats
+from evoring.peer.search.sampler import Sampler, unwrap
 from evoring.peer.search.state import State
 
 
 class Breeding:
     def __init__(self, ctx: Context, state: State, pace: Pace, repeats: Repeats, failures: Failures) -> None:
         self.jobs: dict[int, tuple[Breed, Sequence[int]]] = {}  # each one's order, with the islands of that
+        self.sampler = Sampler(ctx, state)
         self._ctx = ctx
         self._state = state
         self._pace = pace
@@ -31,12 +34,12 @@ class Breeding:
             return []
         sources = {island: repeats.parents_from(island) for island in state.islands.in_turn()}
         kinds = {source is not None for source in sources.values()} | ({False} if repeats.dryness else set())
+        kinds = {True} if self.sampler.makes_all else kinds
         most = min(room, room_for_bred) if True in kinds else room
         count = int(min(most - under_way, min(map(pace.most_breeding, kinds)) - len(self.jobs)))
-        at_random: list[int] = []
-        bred: list[int] = []
-        parents: list[Parents] = []
-        for island, children in Counter(state.islands.next_islands(count)).items():
+        parents = self.sampler.parents(0 if repeats.dryness else count)
+        at_random, bred = list[int](), [OPEN] * len(parents)
+        for island, children in Counter(state.islands.next_islands(count - len(bred))).items():
             with_parents = 0 if (source := sources[island]) is None else repeats.with_parents(children)
             at_random += [island] * (children - with_parents)
             if source is not None:
@@ -77,6 +80,8 @@ class Breeding:
             children += map(Child, bred.ids, bred.structures, parents, islands[start:], itertools.repeat(number))
             self._pace.note_breeding(bool(parents[0]), len(bred.ids), bred.seconds)
             self._pace.structure_bytes = max(self._pace.structure_bytes, max(map(len, bred.structures)))
+        if state.generation:
+            unwrap(children)
         new = {child.id: child for child in children}
         known = state.children.keys() & new.keys() | state.islands.among(new)
         for id in known | state.tried.touch(new):

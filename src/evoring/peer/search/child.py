@@ -18,6 +18,7 @@ class Child(msgspec.Struct, eq=False, gc=False):
     has_advanced: bool = False
     job: int = 0  # of its latest evaluation in this session
     was_granted: bool = False
+    tag: bytes = b""  # of a sample; see `sampler.py`
 
     @classmethod
     def of(cls, waiting: Waiting, parents: Parents, number: int) -> "Child":

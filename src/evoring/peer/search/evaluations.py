@@ -1,7 +1,9 @@
 """The children that have gone to the evaluator, and the orders that they went in."""
 
+import math
 from collections.abc import Iterable
 
+from evoring.model.generations import CENTRE
 from evoring.peer.context import Context
 from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.orders import Evaluate
@@ -23,6 +25,9 @@ class Evaluations:
     def __contains__(self, job: int) -> bool:
         return job in self._jobs
 
+    def child(self, job: int) -> Child | None:
+        return self._jobs.get(job)
+
     def order(self, size: int) -> list[Evaluate]:
         """For all that have no order yet."""
         state, saved, children, self.unordered = self._state, self._replicator.committed, self.unordered, []
@@ -33,6 +38,8 @@ class Evaluations:
         ids, structures = [child.id for child in children], [child.structure for child in children]
         islands, parents = [child.island for child in children], [child.parents for child in children]
         bars = state.islands.bars_for(islands, parents, saved.bars if saved else (), floor)
+        if state.generation:
+            bars = [-math.inf if child.tag == CENTRE else bar for child, bar in zip(children, bars, strict=True)]
         return [
             Evaluate(
                 children[part.start].job, ids[part], structures[part], parents[part], bars[part], floor, self._ctx.me

@@ -6,7 +6,7 @@ costs the peer less for each child, but only one worker can take it.
 
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from evoring.peer.context import Context
 from evoring.peer.ports import batch_s
@@ -30,6 +30,7 @@ class Pace:
     def __init__(self, ctx: Context, islands: Islands, slots: int) -> None:
         self.slots = slots
         self.structure_bytes = 1  # the largest so far
+        self.samples_ahead: Callable[[], int] = int  # as in `Sampler.ahead`
         self._ctx = ctx
         self._islands = islands
         # Both are by whether the child has parents, or a cheap fill would queue minutes of stale children.
@@ -60,6 +61,9 @@ class Pace:
         So they do in a small search with a model, to which a child that has waited for an evaluation is worth little.
         """
         slots, cost_s = self.slots, self._evaluation_s[True] if has_parents else self.cost_s
+        if samples := self.samples_ahead():
+            most = slots + math.ceil(slots * min(LOW_S / self._evaluation_s[True], MAX_AHEAD_JOBS))
+            return max(min(samples, most), slots + max(AHEAD_JOBS, slots // 4))
         if cost_s >= SLOW_S and (self._ctx.health.is_swamped or self._islands.every_result_counts):
             return slots
         jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS))

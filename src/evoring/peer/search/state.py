@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from evoring.model.gaps import Count, Descent
+from evoring.model.generations import Generation
 from evoring.model.record import Bundle, Record
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.outbox import Outbox
@@ -56,6 +57,7 @@ class State:
         self.tried = IdSet()  # not saved; it spares the owners of popular structures
         self.outbox, self.islands.awaits_a_repeat = outbox, outbox.withholds
         self.to_retry = Retries()
+        self.generation: Generation | None = None  # of the ring's distribution
         self.is_restored = False
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.is_importing = False
@@ -140,6 +142,10 @@ class State:
         """Whatever gives a member of an island to the archive or to a client asks this first."""
         is_in_doubt = self.outbox.withholds(member.id) or self.outbox.is_above_the_best(member)
         return member.ref in self.islands.listable and not is_in_doubt
+
+    def take_generation(self, record: Record) -> None:
+        if (new := Generation.of(record)).beats(self.generation):
+            self.generation = new
 
     def note_spooled(self, bundle: Bundle | None) -> None:
         if bundle:
@@ -246,7 +252,8 @@ class State:
         parents |= {record.ref: record for each in unrepeated for record in each}
         other_refs |= {ref: record for ref, record in parents.items() if ref not in members}
         sessions = self._sessions.saved(self._vector)
-        other_refs |= sessions
+        generation = {self.generation.record.ref: self.generation.record} if self.generation else {}
+        other_refs |= sessions | generation
         as_of = min([self._ctx.wall_clock(), *self.unsynced.values()])  # a restart says that later work is lost (P2)
         stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
         owed, has = self.owed(), self._ctx.bundles.has
@@ -280,6 +287,7 @@ class State:
             clock=self.clock(),
             borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
             sessions=b"".join(sessions),
+            generation=b"".join(generation),
             set_aside=set_aside.pack(),
             unrepeated=tuple([tuple([record.ref for record in each]) for each in unrepeated]),
             unlistable=tuple([place for place, ref in enumerate(places) if ref not in listable]),
@@ -302,6 +310,8 @@ class State:
         """Take in the members, the results and the waiting children of any peer's state."""
         records = snapshot.records
         self.merge_members(snapshot)
+        if generation := records.get(snapshot.manifest.head.generation):
+            self.take_generation(generation)
         if snapshot.manifest.head.old_leaders:
             self.old_leaders.update(snapshot.manifest.head.old_leaders)
             self.on_old_leaders()

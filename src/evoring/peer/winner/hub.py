@@ -16,6 +16,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from evoring.model.errors import NotFound, Unsure
+from evoring.model.record import Record
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.lookup import Lookup
 from evoring.peer.archive.poll import LeaderPoll
@@ -32,6 +33,7 @@ from evoring.peer.winner.repeats import TRIES, Repeats
 
 LOOK_EVERY_S = 1.0
 MOST_TAKEOVERS = 8
+RIVALS = 2  # of a centre
 STOPPED_S = 12.0  # after which the last contest is given up, if an operator has asked for the stop
 
 Step = Callable[[], Coroutine[Any, Any, Contest]]  # gives the next value
@@ -48,8 +50,9 @@ class Contests:
         writer: Writer,
         repeats: Repeats,
         progress: Callable[[], tuple[int, float]],
+        centre: Callable[[], Record | None] = lambda: None,
     ) -> None:
-        """`progress()` is the ring's evaluations and its running time."""
+        """`progress()` is the ring's evaluations and its running time. `centre()` is a distribution's latest."""
         self._ctx = ctx
         self._register = register
         self._index = index
@@ -58,6 +61,7 @@ class Contests:
         self._writer = writer
         self._repeats = repeats
         self._progress = progress
+        self._centre = centre
         self._ending_since = math.inf
         self._wake = AutoResetEvent()
 
@@ -145,6 +149,10 @@ class Contests:
     async def _begin(self, contest: Contest, plan: Plan) -> Contest:
         if not (leaders := [label.id for label in reversed(self._index.ranking[-MOST_ARMS:])]):
             return contest.ended()
+        if centre := self._centre():  # its one draw seldom leads, though it is mostly better than any of its samples
+            with self._ctx.bundles.holding([centre.bundle]):
+                if await self._writer.write(centre, submitted=True, others_wait=True):
+                    leaders = list(dict.fromkeys([centre.id, *leaders[:RIVALS]]))
         return replace(contest.begun(leaders, plan, self._ctx.sign), evaluations=self._progress()[0])
 
     async def _take_over(self, contest: Contest) -> Contest:
@@ -180,7 +188,10 @@ class Contests:
         for attempt in range(TRIES):
             await asyncio.sleep(attempt * LOOK_EVERY_S)
             with suppress(NotFound, Unsure):
-                structure, peers = (await self._lookup.find(id)).summary.structure, list(self._writer.nearest(id))
+                found, peers = await self._lookup.find(id), list(self._writer.nearest(id))
+                structure = found.summary.structure
+                if found.archived and not self._index.get(id):  # a centre, which need not be a leader
+                    return structure
                 if label := self._index.get(id):
                     holders = (await self._writer.raise_retention([label], peers, Retention.PINNED)).get(id, [])
                     if 2 * len(holders) > len(peers) or contest.closes != NO_END:

@@ -71,6 +71,11 @@ class WorkersFiles(Protocol):
     def close_parents(self, outputs: Sequence[Output]) -> None: ...
 
 
+def _forward(problem: object, wrapper: object) -> None:
+    """The optional parts, which no log or installation changes."""
+    vars(wrapper).update({name: each for name in ("distribution", "rescore") if (each := getattr(problem, name, None))})
+
+
 class Logged:
     """Gives any problem a fixed cost, and the fitness log that the workload writes for itself."""
 
@@ -84,6 +89,7 @@ class Logged:
         now: Callable[[], float],
     ) -> None:
         self._problem = problem
+        _forward(problem, self)
         self._cost_s = cost_s
         self._process = (peer, pid)
         self._log = log
@@ -133,6 +139,7 @@ class _Installed:
         self._problem = problem
         self._installation = installation
         self.random, self.breed, self.cost_s = problem.random, problem.breed, problem.cost_s
+        _forward(problem, self)
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         result, error = self._problem.evaluate(structure, parents), self._installation.error
@@ -191,7 +198,6 @@ class Evaluator:
     """The Evaluator port of one process. As in the real pool, its workers share one queue and each has a spool."""
 
     timeout_s = math.inf  # a simulated evaluation always ends
-    rescores = False
     files: WorkersFiles | None = None  # where results have bundles
 
     def __init__(
@@ -207,6 +213,7 @@ class Evaluator:
         self.slots = slots
         self.check, self.installation, self.log = checked.check, checked.installation, checked.log
         self.problem = _Installed(problem, self.installation)
+        self.has_distribution, self.rescores = hasattr(self.problem, "distribution"), hasattr(self.problem, "rescore")
         self.unlogged = _Installed(checked.unlogged, self.installation)
         self.tolerance, self.sign = checked.settings.tolerance, checked.settings.sign
         self.settings, self.peer = checked.settings, checked.peer

@@ -134,7 +134,9 @@ class Intake:
         self._node.register.merge(RunState(imports=imports))
 
     def restore_the_winner(self, seal: Seal) -> None:
-        """Any contest of this ring replaces it."""
+        """Any contest of this ring replaces it. The distribution comes back too; a fork's begins at its best result."""
+        if self.run.fork.restores and seal.generation:
+            self._node.state.take_generation(seal.generation)
         if self.run.fork.restores and seal.winner:
             made = seal.progress.totals.evaluations
             contest = Contest(nonce=made + seal.repeats, winner=seal.winner, repeats=seal.repeats, evaluations=made)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from evoring.model import elites
 from evoring.model.candidate import ID_BYTES
+from evoring.model.generations import best_of
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
 from evoring.peer.archive.catalogue import Verdict
@@ -44,6 +45,7 @@ class Merge:
         self._agreed: dict[Version | None, RunState] = {}  # the floor and the retired members, under each config
         self._coverage, self._imports = Coverage(), Imports()
         self._contest = Contest()
+        self._generation: Record | None = None
         self._leaders: set[Label] = set()
         self._spooled: set[bytes] = set()  # refs
         self._losers: list[Rank] = []  # spooled without their weights
@@ -69,6 +71,7 @@ class Merge:
         self._agreed[version] = agreed.merge(self._agreed.get(version, agreed))
         self._imports = self._imports.merge(run_state.imports)
         self._contest = later(run_state.contest, self._contest) or self._contest
+        self._generation, disk = best_of(self._generation, disk.generation), replace(disk, generation=None)
         self._coverage = self._coverage.merge(disk.index[0])
         self._leaders.update(Label(*each[:2], 0, *each[3:]) for each in disk.index[1])
         self._leaders.update([Label(*run_state.best_rank, 0, Retention.LEADER)] if run_state.best else [])
@@ -184,6 +187,7 @@ class Merge:
             len(config.origins),
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
             winner=self._contest.winner,
+            generation=self._generation,
             repeats=self._contest.repeats,
             signs=run.problem.signs,
             steps=run.problem.step_sizes,

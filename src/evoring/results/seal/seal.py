@@ -99,6 +99,7 @@ class Seal(msgspec.Struct, frozen=True):
     has_read_undeclared: bool | None = None  # files that its `init` did not see; None in a backup that does not say
     winner: Measured | None = None  # of a noisy run
     repeats: int = 0  # of its contests
+    generation: Record | None = None  # of its distribution. It changes too often to be fetched by its ref
 
     def score(self, ref: bytes) -> float:
         return self.results[ref].fitness * self.sign + 0.0
@@ -177,15 +178,16 @@ class Seal(msgspec.Struct, frozen=True):
     def with_entries_of(self, others: Iterable["Seal"]) -> "Seal":
         """Adds those entries of earlier seals that the run would still keep, though it may have lost them since."""
         results, (kept, _), has_read = dict(self.results), self.elites(), self.has_read_undeclared
+        generation = self.generation
         for earlier in others:
-            has_read = earlier.has_read_undeclared or has_read
+            has_read, generation = earlier.has_read_undeclared or has_read, generation or earlier.generation
             for ref in earlier.entries():
                 before, now = earlier.results[ref], results.get(ref)
                 leads = before.label(ref, self.sign).leads(self.board.floor, kept)
                 is_listed = now and (now.retention or 0) >= (before.retention or 0)
                 if (leads or before.retention != Retention.LEADER) and not is_listed:
                     results[ref] = before
-        return replace(self, results=results, has_read_undeclared=has_read)
+        return replace(self, results=results, has_read_undeclared=has_read, generation=generation)
 
     def _leaders(self) -> list[Label]:
         return [each for each in self.ranking() if each >= self.board.floor]

@@ -1,0 +1,177 @@
+"""The evolution strategy of Salimans et al. (2017), for many numbers or much noise, as a ring's distribution.
+
+Samples come in mirrored pairs around a mean, which then moves along each pair's step by the difference of their ranks.
+A pair counts whenever it is complete, though the mean may have moved since, so no core waits for another. A sample's
+tag is its number, which seeds its step. See journal/one-distribution.md.
+"""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from evoring.model.candidate import Candidate
+from evoring.model.generations import CENTRE, Advance, Distribution, Draw, Sample, Score, Step, Terms
+from evoring.optimize.spaces.arrays import SCALE_OF_RANGE, SINGLE, Numbers, Recipe, SmallArray
+from evoring.optimize.spaces.encoding import Encoding
+
+LEAST_SCORES, MOST_SCORES_FOR_SIZE, NUMBERS_PER_SCORE = 32, 256, 1000  # in a generation
+RATE, LONGEST_STEP = 4.0, 1.0  # of the mean, in spreads
+DECAY_PER_NUMBER = 2  # results, after which a noisy search's steps have shrunk by the root of two
+NUMBERS_PER_STALE = 16  # for each sample that may be under way
+PATIENCE = 8  # generations, for the other of a pair
+WINDOW_GENERATIONS, NUMBERS_PER_RESULT = 8, 4  # in which an exact search must improve, or halve its spread
+LEAST_SPREAD = 2**-20
+KEPT_MERIT = 0.7
+
+
+class State(msgspec.Struct, array_like=True):
+    """It is stored."""
+
+    point: bytes  # the mean: on the axes, as float64; and the large arrays
+    weights: bytes
+    spread: float = 1.0  # in scales
+    results: int = 0
+    merit: float | None = None
+    window: tuple[int, int, float] = (0, 0, 0.0)  # its results, its generations and the sum of their medians
+    last_window: float | None = None  # that one's mean
+
+
+class Gradient(Distribution):
+    def __init__(self, encoding: Encoding) -> None:
+        self.is_noisy = False
+        self._encoding, self._large = encoding, encoding.large
+        self._numbers = len(encoding.axes) + (encoding.large.size if encoding.large else 0)
+        self._start = np.full(len(encoding.axes), 0.5)
+        self._scale = np.array([max(SCALE_OF_RANGE, 0.5 / (axis.levels or math.inf)) for axis in encoding.axes])
+        self._is_given = np.zeros(len(encoding.axes), bool)
+        for each in encoding.arrays:
+            if isinstance(each, SmallArray):
+                self._start[each.axes], self._is_given[each.axes] = (
+                    each.to_unit(each.start),
+                    each.space.start is not None,
+                )
+                self._scale[each.axes] = each.to_unit(each.start + each.scale) - self._start[each.axes]
+        self._latest = "", State(b"", b"")
+
+    def _state_of(self, generation: Candidate) -> State:
+        if self._latest[0] != generation.id:
+            self._latest = generation.id, _decode(generation.weights)
+        return self._latest[1]
+
+    def near_the_start(self, seed: int) -> list[float]:
+        return list((self._start + self._scale * self._normal(seed)).clip(0, 1).tolist())
+
+    def sample(self, generation: Candidate, draw: Draw) -> Sample:
+        state, number = self._state_of(generation), 0 if draw.turn < 0 else 2 * (draw.salt + 1) + draw.turn
+        if self._large:
+            self._large.recipe = Recipe(generation.id, number)
+        point = np.frombuffer(state.point)
+        if number and len(point):
+            point = (point + _side(number) * state.spread * self._scale * self._normal(number >> 1)).clip(0, 1)
+        return Sample(number.to_bytes(8) if number else CENTRE, self._encoding.decode(point.tolist()))
+
+    def weights(self, generation: Candidate, number: int) -> bytes:
+        """The large arrays of that sample."""
+        assert self._large
+        state = self._state_of(generation)
+        if not number:
+            return state.weights
+        step = self._signs(number >> 1) * self._large.scale
+        step *= _side(number) * state.spread
+        step += np.frombuffer(state.weights, SINGLE)
+        return self._large.clipped(step).tobytes()
+
+    def _normal(self, pair: int) -> Numbers:
+        return np.random.default_rng([pair, 1]).standard_normal(len(self._start))
+
+    def _signs(self, pair: int) -> Numbers:
+        """Among so many numbers they do as well as normal ones. They cost far less, and every numpy has the same."""
+        size = self._numbers - len(self._start)
+        bits = np.random.PCG64(pair).random_raw(size // 64 + 1).astype("<u8").view(np.uint8)
+        return np.asarray(2 * np.unpackbits(bits, count=size).view(np.int8) - 1)
+
+    def advance(self, generation: Candidate | None, members: Sequence[Candidate], asked: Advance) -> Step:
+        if generation is None:
+            state, unused = self._first(members, asked.seed), list[int]()
+        else:
+            state = msgspec.structs.replace(self._state_of(generation))
+            pairs, unused = _paired(asked.scores)
+            if pairs:
+                self._move(state, pairs)
+                self._judge(state, [each.score for pair in pairs.values() for each in pair if not each.violation])
+        scores = max(LEAST_SCORES, asked.cores // 2, min(self._numbers // NUMBERS_PER_SCORE, MOST_SCORES_FOR_SIZE))
+        ahead = max(LEAST_SCORES, self._numbers // NUMBERS_PER_STALE)
+        terms = Terms(scores + len(unused), group=2, ahead=ahead, merit=state.merit, has_centre=True)
+        return Step(msgspec.msgpack.encode(state), terms, unused)
+
+    def _first(self, members: Sequence[Candidate], seed: int) -> State:
+        """From the best result so far; or a step from any start that is not given, as 0 is a network's saddle."""
+        if members:
+            point = np.array(self._encoding.encode(members[0].structure), float)
+            return State(
+                np.where(np.isnan(point), self._start, point).tobytes(), members[0].weights if self._large else b""
+            )
+        point, weights = np.where(self._is_given, self._start, self.near_the_start(seed)), b""
+        if large := self._large:
+            is_given = np.repeat(
+                [each.space.start is not None for each in large.parts], [each.size for each in large.parts]
+            )
+            start, stepped = (np.frombuffer(large.stepped(large.start, number), SINGLE) for number in (0, seed + 1))
+            weights = np.where(is_given, start, stepped).tobytes()
+        return State(point.tobytes(), weights)
+
+    def _move(self, state: State, pairs: dict[int, tuple[Score, Score]]) -> None:
+        """Each result adds the same variance to the mean, unless too many are under way at once for that."""
+        results = 2 * len(pairs)
+        ranks = _ranks([each for pair in pairs.values() for each in pair])
+        age = sum(one.age + other.age for one, other in pairs.values()) / results
+        size = min(RATE * math.sqrt(results / self._numbers), LONGEST_STEP / math.sqrt(1 + age))
+        if self.is_noisy:
+            size /= math.sqrt(1 + state.results / (DECAY_PER_NUMBER * self._numbers))
+        gains = (ranks[0::2] - ranks[1::2]) * state.spread * size / math.sqrt(results / 6)
+        if len(self._start):
+            step = self._scale * (gains @ np.array([self._normal(pair) for pair in pairs]))
+            state.point = (np.frombuffer(state.point) + step).clip(0, 1).tobytes()
+        if large := self._large:
+            step = np.zeros(large.size, SINGLE)
+            for pair, gain in zip(pairs, gains.astype(SINGLE), strict=True):
+                step += gain * self._signs(pair)
+            state.weights = large.clipped(np.frombuffer(state.weights, SINGLE) + large.scale * step).tobytes()
+        state.results += results
+
+    def _judge(self, state: State, scores: list[float]) -> None:
+        """Without noise, a search that has stopped improving looks closer; and at last it looks far again."""
+        if not scores:
+            return
+        median = sorted(scores)[len(scores) // 2]
+        state.merit = median if state.merit is None else KEPT_MERIT * state.merit + (1 - KEPT_MERIT) * median
+        results, generations, total = state.window
+        state.window = results, generations, total = results + len(scores), generations + 1, total + median
+        if generations >= WINDOW_GENERATIONS and results * NUMBERS_PER_RESULT >= self._numbers:
+            last, state.last_window, state.window = state.last_window, total / generations, (0, 0, 0.0)
+            if not self.is_noisy and last is not None and total / generations <= last:
+                state.spread, state.last_window = state.spread / 2 if state.spread > LEAST_SPREAD else 1.0, None
+
+
+def _side(number: int) -> int:
+    return -1 if number & 1 else 1
+
+
+def _paired(scores: Sequence[Score]) -> tuple[dict[int, tuple[Score, Score]], list[int]]:
+    """The pairs by their seeds, and the places of the scores that still wait for their mirror."""
+    places = {int.from_bytes(each.tag): at for at, each in enumerate(scores)}
+    whole = [number for number in places if not number & 1 and number + 1 in places]
+    unused = [at for number, at in places.items() if number ^ 1 not in places and scores[at].age < PATIENCE]
+    return {number >> 1: (scores[places[number]], scores[places[number + 1]]) for number in whole}, unused
+
+
+def _ranks(scores: Sequence[Score]) -> Numbers:
+    """From 0 for the worst to 1. Any violation is worse than none, and equals share their rank."""
+    keys = np.array([(-each.violation, each.score) for each in scores], [("met", float), ("score", float)])
+    _, places, counts = np.unique(keys, return_inverse=True, return_counts=True)
+    return np.asarray((np.cumsum(counts) - (counts + 1) / 2)[places] / (len(scores) - 1))
+
+
+_decode = msgspec.msgpack.Decoder(State).decode
