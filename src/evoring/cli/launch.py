@@ -20,12 +20,14 @@ from evoring.host.resources import allowed_cores
 from evoring.host.zone import zone_label
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
-from evoring.launch.addresses import check_ports, own_address
+from evoring.launch.addresses import check_ports
 from evoring.launch.folder import PeerName, RingFolder
+from evoring.launch.own_address import OwnAddress
 from evoring.launch.share import evaluators_here, even_share, parse_ids, room_for, spell_ids
 from evoring.launch.silence import Silence
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
 from evoring.launch.takeover import silent_peers
+from evoring.launch.width import peers_to_feed, with_siblings
 from evoring.model import limits
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft, Unsure
 from evoring.model.files import load_run, load_run_as_written, write_run
@@ -51,7 +53,8 @@ class Launching:
     dir
         The folder for this machine's peers. Machines that share one need no --join.
     host
-        The name or address at which other machines reach this one.
+        The name or address at which other machines reach this one. Default: the address from which this one
+        reaches the ring, or else its name.
     zone
         Where this machine is, as ZONE or ZONE/RACK. Copies span zones. Default: EVORING_ZONE, or Slurm's topology.
     machine
@@ -68,7 +71,9 @@ class Launching:
     http_port
         The first peer's port for clients; the next ones count up. 0: free ports.
     evaluators
-        Evaluator processes for each peer. Default: the allowed cores, shared out.
+        Evaluator processes in all, or with --ids or --machines for each peer. Default: the allowed cores, shared out.
+    peers
+        How many peers share them, without --ids or --machines. Default: one, or as many as it takes to feed them.
     old
         For a fork: the old run's folder, whose peers' results are imported. It is remembered.
     patience_s
@@ -77,7 +82,7 @@ class Launching:
     """
 
     dir: Path
-    host: str
+    host: str | None = None
     zone: str | None = None
     machine: int | None = None
     machines: int | None = None
@@ -86,6 +91,7 @@ class Launching:
     port: Port = 7000
     http_port: Port = 8000
     evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None
+    peers: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=limits.PEERS))] = None
     old: Old = None
     patience_s: Seconds | None = None
 
@@ -94,6 +100,7 @@ def launch(run_file: Path, /, *, given: Launching, exiting: Exiting = USUAL_EXIT
     """Keep this machine's peers running.
 
     Without --machines or --ids that is one peer, with an evaluator for each core, which gets its id from the ring.
+    Over 32 cores with quick evaluations get several.
 
     Parameters
     ----------
@@ -110,26 +117,31 @@ def keep_running(
     equip: Callable[[RingFolder], tuple[str, ...]] = lambda folder: (),
 ) -> None:
     """`equip` gets the folder before any peer starts there, and gives further addresses to join by."""
-    options = _for_the_peers(exiting, given.host, zone_label(given.zone))
+    zone = zone_label(given.zone)
     ports, patience_s = (given.port, given.http_port), PATIENCE_S if given.patience_s is None else given.patience_s
 
     def prepare(held: ExitStack) -> tuple[Run, Plan]:
         run = _peers_run(run_file)
         share = _share(run.peers, given.machine, given.machines, given.ids, most := evaluators_here(run))
-        check_ports(*ports, len(share) or 1)
+        has_ids, total = given.ids is not None or given.machines is not None, given.evaluators or most
+        if has_ids and given.peers:
+            raise InvalidInput("--ids and --machines say which peers run here, so leave out --peers")
+        wanted = len(share) if has_ids else given.peers or peers_to_feed(run, total)
+        check_ports(*ports, wanted)
         folder = RingFolder(given.dir)
-
-        def resolve() -> str:
-            return own_address(given.host, "--host", (*given.join, *run.contacts.peers, *recorded))
-
         recorded = [each.listen for each in folder.all_whereabouts().values()]
-        address = resolve()
+        known = *given.join, *run.contacts.peers
+        address = OwnAddress(given.host, "--host", lambda: (*known, *folder.contacts().peers, *recorded))
         _install(run_file, folder, given.old)
-        share = share or [_pick(folder, spell_address(address, given.port), held)]
+        if not has_ids:
+            first = str(share[0]) if share else _pick(folder, spell_address(address.last, given.port), held)
+            check_ports(*ports, len(share := with_siblings(folder, first, wanted)))
         held.enter_context(folder.claim(share))
-        join, evaluators = (*given.join, *equip(folder)), given.evaluators or max(1, most // len(share))
-        rest = evaluators, exiting.exit_when_finished, exiting.grace_s, patience_s, options
-        plan = Plan(folder, run.run_id, share, address, ports[0], ports[1], join, *rest, resolve=resolve)
+        each, odd = (given.evaluators or most // wanted, 0) if has_ids else divmod(total, len(share))
+        options = _for_the_peers(exiting, given.host or address.last, zone)
+        rest = (*given.join, *equip(folder)), each or 1, exiting.exit_when_finished, exiting.grace_s, patience_s
+        where = folder, run.run_id, share, address.last, *ports
+        plan = Plan(*where, *rest, options, address=address, odd_evaluators=odd if each else 0)
         _announce(run, plan, allowed_cores())
         return run, plan
 
@@ -169,7 +181,8 @@ def _announce(run: Run, plan: Plan, cores: int) -> None:
     warn_of_edits(run)
     share, address = plan.peers, plan.host
     ids = [peer for peer in share if isinstance(peer, int)]
-    who = f"Peers {spell_ids(ids)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
+    names = spell_ids(ids) or ", ".join(map(str, share))
+    who = f"Peers {names} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
     say(f"{who} with {plan.evaluators * run.problem.threads} of this machine's {cores} allowed cores.")
     if len(share) > cores:
         warn(f"{len(share)} peers share {cores} cores, so each evaluates more slowly")

@@ -19,7 +19,8 @@
     targets/peer-I.json  its address for Prometheus, until the run has finished
 
 I is the id that the launcher was given. A peer that gets its id from the ring is m0, m1 and so on instead, and
-peer-mK.launcher is locked by the launcher that has picked it; likewise peer-mK.N.launcher.
+peer-mK.launcher is locked by the launcher that has picked it; likewise peer-mK.N.launcher. That launcher also
+looks after its siblings mK-1, mK-2 and so on, if the machine is wide; see width.py.
 
 Locks die with their process, so a kill leaves nothing to clean up, and a process id is trusted only while its
 lock is held. Machines may share the folder; their peers then find each other through it.
@@ -48,6 +49,7 @@ from evoring.model.search import Contacts, Run
 FORMAT = 1
 
 PeerName = int | str
+_NAME = r"(m?[0-9]+|m[0-9]+-[0-9]+)"
 
 
 def boot_id() -> str:
@@ -134,10 +136,18 @@ class RingFolder:
 
     def all_data(self) -> list[Path]:
         """Of every peer that has been started here, a member or not."""
+        return list(filter(Path.exists, map(self.data, self._names())))
+
+    def siblings(self, first: str) -> list[str]:
+        """Those that have been started here, and have not left."""
+        names = (str(each) for each in self._names() if str(each).startswith(f"{first}-"))
+        return [name for name in names if not ((where := self.whereabouts(name)) and where.left)]
+
+    def _names(self) -> list[PeerName]:
         with suppress(FileNotFoundError, NotADirectoryError):
-            matches = map(re.compile(r"peer-(m?[0-9]+)(\.[0-9]+)?").fullmatch, os.listdir(self.path))
+            matches = map(re.compile(rf"peer-{_NAME}(\.[0-9]+)?").fullmatch, os.listdir(self.path))
             names = {_name(match[1]) for match in matches if match}
-            return list(filter(Path.exists, map(self.data, sorted(names, key=_number))))
+            return sorted(names, key=lambda name: (_number(name), len(str(name)), str(name)))
         return []
 
     def remaining(self, run: Run) -> list[PeerName]:
@@ -171,7 +181,7 @@ class RingFolder:
         """By peer, the latest start first."""
         found = []
         with suppress(FileNotFoundError if strict else OSError):
-            matches = map(re.compile(r"peer-(m?[0-9]+)\.json").fullmatch, os.listdir(self.path))
+            matches = map(re.compile(rf"peer-{_NAME}\.json").fullmatch, os.listdir(self.path))
             peers = [_name(match[1]) for match in matches if match]
             found = [(peer, where) for peer in peers if (where := self.whereabouts(peer, strict))]
         return dict(sorted(found, key=lambda item: -item[1].since))
@@ -231,9 +241,10 @@ class RingFolder:
         machine's own before another's. So whichever machine comes next takes the place of one that has gone.
         The machines of the `silent` peers have gone with their locks held, so it locks their next folder's name.
         """
-        known = {name: where for name, where in self.all_whereabouts(strict=True).items() if isinstance(name, str)}
-        here = socket.gethostname()
-        used = sorted(known, key=lambda name: (known[name].left, known[name].machine != here, _number(name)))
+        places, here = self.all_whereabouts(strict=True), socket.gethostname()
+        known = {name: where for name, where in places.items() if isinstance(name, str) and "-" not in name}
+        staying = {str(name).partition("-")[0] for name, where in places.items() if not where.left}
+        used = sorted(known, key=lambda name: (name not in staying, known[name].machine != here, _number(name)))
         unused = (name for number in itertools.count() if (name := f"m{number}") not in known)
         for name in itertools.chain(used, unused):
             if not self.is_running(name) or (name in known and known[name].is_here()):
@@ -267,7 +278,8 @@ def _name(text: str) -> PeerName:
 
 
 def _number(peer: PeerName) -> int:
-    return peer if isinstance(peer, int) else limits.IDS + int(peer[1:])
+    """Siblings have that of their first."""
+    return peer if isinstance(peer, int) else limits.IDS + int(peer[1:].partition("-")[0])
 
 
 def lock_file(data: Path) -> Path:

@@ -20,6 +20,7 @@ from evoring.host.folder import DATABASE, id_in, ids_in
 from evoring.launch.addresses import check_ports, own_address
 from evoring.launch.folder import RingFolder
 from evoring.launch.invitation import contacts_in, for_joiners, merged, note_members, write_invitation
+from evoring.launch.own_address import OwnAddress
 from evoring.launch.share import spell_ids
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import InvalidInput
@@ -30,7 +31,7 @@ from evoring.model.vitals import NOTHING_NEW
 from evoring.model.winner import reaches
 from evoring.web.link import Endpoint
 
-JOINING = "--dir DIR --host ITS_ADDRESS"
+JOINING = "--dir DIR"
 LOOK_S = 5.0
 MOST_PORT = 65535
 
@@ -41,6 +42,7 @@ class Listening(msgspec.Struct, frozen=True):
     http_port: int = 0
     is_open: bool = False
     invitation: str = ""  # empty: in the ring's folder
+    name: str = ""  # the host, as it was given
 
     @classmethod
     def of(cls, listen: str | None, invitation: str | Path | None, port: int, http_port: int) -> "Listening":
@@ -58,10 +60,10 @@ class Listening(msgspec.Struct, frozen=True):
             raise InvalidInput(f"cannot write {invitation}, as its folder is missing or read-only")
         where = Endpoint.parse(listen)
         try:  # `parse` takes a wildcard for loopback
-            host = own_address(listen.rpartition(":")[0].strip("[]"), "listen's host")
+            host = own_address(name := listen.rpartition(":")[0].strip("[]"), "listen's host")
         except OSError as error:
             raise InvalidInput(str(error)) from None
-        return cls(host, where.port, http_port, True, path)
+        return cls(host, where.port, http_port, True, path, name)
 
     def refuse_if_cut_off(self, folder: RingFolder) -> None:
         if not self.is_open and has_joiners(folder):
@@ -86,6 +88,8 @@ class Listening(msgspec.Struct, frozen=True):
                 pass
             self.refuse_if_cut_off(folder)  # they admitted machines until they stopped
         plan = replace(plan, host=self.host, port=self.port, http_port=self.http_port)
+        if self.name:
+            plan = replace(plan, address=OwnAddress(self.name, "listen's host", lambda: folder.contacts().peers))
         return replace(plan, is_local=not self.is_open, gathers=True)
 
 

@@ -99,6 +99,8 @@ class Output:
                     if b'"event":"restart"' in line:
                         report = msgspec.json.decode(line, type=RestartReport)
                         messages += [] if report.outcome == "new" else [report.message]
+                    elif b'"event":"unreachable"' in line:
+                        messages.append(str(msgspec.json.decode(line).get("message")))
                     elif b'"event":"taking_turns"' in line:
                         self.turns = TAKING_TURNS.format(files=msgspec.json.decode(line).get("files"))
         return messages

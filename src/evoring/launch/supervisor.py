@@ -18,6 +18,7 @@ from evoring.host.folder import id_in
 from evoring.launch.fence import gone_on
 from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.output import Failure
+from evoring.launch.own_address import OwnAddress, is_here
 from evoring.launch.slot import Slot
 from evoring.launch.takeover import await_vacancy
 from evoring.launch.unsaved import unsaved
@@ -29,6 +30,7 @@ EXIT_REPLACED = EXIT_LEFT + 1
 PATIENCE_S = 10.0
 KILLED_WITHIN_S = 5.0
 TICK_S = 0.1
+ADDRESS_LOOK_S = 2.0
 ADDRESSES_AN_ARGUMENT = 1000  # Linux allows an argument 128 KiB
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
@@ -49,7 +51,8 @@ class Plan:
     options: tuple[str, ...] = ()  # further ones for `evoring peer`
     is_local: bool = False  # these peers are the whole ring
     gathers: bool = False  # the launcher gathers other machines' results at the finish
-    resolve: Callable[[], str] | None = None  # gives `host` anew for each start, as a name's address may change
+    address: OwnAddress | None = None  # gives `host` anew, since it may change
+    odd_evaluators: int = 0  # so many of the first peers have one more
 
 
 class Supervisor:
@@ -58,7 +61,7 @@ class Supervisor:
         self.refusals: dict[PeerName, str] = {}  # that have lasted, by peer
         self.idle = Event()  # no peer is left to look after
         self._plan, self._report, self._say = plan, report, say
-        self._leaving, self._last_host = Event(), plan.host
+        self._leaving, self._looked_at = Event(), time.monotonic()
         self._stop_signal = signal.SIGTERM
         self._slots = []
         for at, peer in enumerate(plan.peers):
@@ -148,6 +151,7 @@ class Supervisor:
             self.refusals = {slot.peer: slot.refusals.message for slot in self._slots if _stays_down(slot)}
             if all(slot.ended or slot.peer in self.refusals for slot in slots):
                 return
+            self._follow_the_address(slots)
             self._start([slot for slot in slots if slot.is_due()])
             if self._leaving.wait(TICK_S):
                 return
@@ -212,9 +216,17 @@ class Supervisor:
                         self._spawn(slot, lock, last_seen)
 
     def _host(self) -> str:
-        with suppress(EvoringError, OSError):  # the name server may be away
-            self._last_host = self._plan.resolve() if self._plan.resolve else self._last_host
-        return self._last_host
+        return self._plan.address.now() if self._plan.address else self._plan.host
+
+    def _follow_the_address(self, slots: list[Slot]) -> None:
+        """Ends the peers that listen at a former one. Any other signal than a kill would be a leaver's notice."""
+        if self._plan.address and time.monotonic() > self._looked_at + ADDRESS_LOOK_S:
+            host, self._looked_at = self._plan.address.now(asks_by_name=False), time.monotonic()
+            for slot in slots:
+                old = slot.where.listen.rpartition(":")[0].strip("[]") if slot.where else host
+                if old != host and (slot.child or not is_here(old)) and slot.pid():
+                    self._report(f"this machine's address is now {host}, so peer {slot.peer} moves there from {old}")
+                    slot.signal(signal.SIGKILL if "--leave-on-exit" in self._plan.options else signal.SIGINT)
 
     @contextmanager
     def _trying(self, slot: Slot) -> Iterator[None]:
@@ -231,12 +243,12 @@ class Supervisor:
 
     def _spawn(self, slot: Slot, lock: BinaryIO, last_seen: dict[PeerName, str]) -> None:
         assert slot.where
-        plan = self._plan
+        plan, at = self._plan, self._slots.index(slot)
         options: tuple[str, ...] = (
             "--evaluators",
-            str(plan.evaluators),
+            str(plan.evaluators + (at < plan.odd_evaluators)),
             "--first-slot",
-            str(plan.evaluators * self._slots.index(slot)),
+            str(plan.evaluators * at + min(at, plan.odd_evaluators)),
             "--left-status",
             str(EXIT_LEFT),
             *plan.options,

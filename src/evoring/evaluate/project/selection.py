@@ -33,9 +33,9 @@ _CLUTTER = (
     ".git", ".hg", ".svn", ".idea", ".vscode", ".ipynb_checkpoints", ".*cache", ".local", ".DS_Store", ".*.sw?", "*~",
     ".nfs*", "nohup.out", "slurm-*.out", STORE, ".evoring-*", "evoring-work-*", f"*-{'[0-9a-f]' * 32}*.ticket",
 )  # fmt: skip
-_BESIDE_A_PEER = re.compile(r"peer-m?\d+(\.\d+)?\.(log|lock|launcher)")
+_BESIDE_A_PEER = re.compile(r"peer-m?\d+(-\d+)?(\.\d+)?\.(log|lock|launcher)")
 _OF_A_RING = re.compile(
-    r"peer-m?\d+(\.\d+|\.json)?|(started|contacts|given|function|fleet)\.json|launcher\.lock|launched"
+    r"peer-m?\d+(-\d+)?(\.\d+|\.json)?|(started|contacts|given|function|fleet)\.json|launcher\.lock|launched"
     r"|finished|from|gathered(\.ok)?|trials|targets"
 )
 _OF_A_PEER = re.compile(r"evoring-v\d+\.peer-.*|check\.passes")

@@ -1,0 +1,35 @@
+"""A machine's address may change, its port may be closed, and UDP may not pass."""
+
+import pytest
+
+from evoring.client import Client
+from tests.ring.fixtures.other_machine import HERE, MOVED, THERE, there  # noqa: F401
+from tests.ring.harness import until, write_search
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def first(tmp_path, launch, there):
+    options = "--peers", 1, "--listen", f"{HERE}:7000", "--invitation", tmp_path / "invitation.toml"
+    launcher = launch("run", write_search(tmp_path / "project"), *options, dir=tmp_path / "first")
+    until((tmp_path / "invitation.toml").exists, "the invitation")
+    return launcher
+
+
+def joiner(there, tmp_path, *options):
+    return there.launch("join", tmp_path / "invitation.toml", "--evaluators", 1, *options, dir=tmp_path / "second")
+
+
+def up(first):
+    return {each.id: each.address for each in first.ask(0, Client.ring).members if each.up}
+
+
+@pytest.mark.parametrize("options", [(), ("--host", THERE, "--leave-on-exit")])
+def test_a_machine_whose_address_changes_comes_back_as_the_same_member(first, there, tmp_path, options):
+    second = joiner(there, tmp_path, *options)
+    until(lambda: up(first).get(1) == f"{THERE}:7000" and second.events("m0", "started"), "the join")
+    there.ip(f"address del {THERE}/24 dev eth0", f"address add {MOVED}/24 dev eth0")
+    until(lambda: up(first) == {0: f"{HERE}:7000", 1: f"{MOVED}:7000"}, "the move")
+    assert f"address is now {MOVED}" in second.output
+    assert until(lambda: second.events("m0", "restart")[1:], "the report")[0]["outcome"] == "resumed"
