@@ -24,6 +24,7 @@ WEIGHTS_NOT_KEPT = (
     "evoring.weights_not_kept"  # the metric of an earlier search's result of which only the score is left
 )
 _PLAIN = frozenset((int, str, bool, type(None)))
+_FLOAT = frozenset((float,))
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
 
 
@@ -126,12 +127,18 @@ def parse_id(text: str) -> bytes:
     return parsed
 
 
+def _are_fractions(items: list[Any], kinds: set[type]) -> bool:
+    return kinds == _FLOAT and math.isfinite(sum(items)) and not any(map(float.is_integer, items))
+
+
 def _normal(value: object, depth_left: int) -> object:
     """Items that need no change get no call of their own. Only a finite fraction leaves a remainder."""
     if isinstance(value, (list, tuple, dict)):
         if depth_left == 0:
             raise InvalidInput(f"the structure is nested more than {limits.STRUCTURE_DEPTH} deep")
         if not isinstance(value, dict):
+            if type(value) is list and ((kinds := {*map(type, value)}) <= _PLAIN or _are_fractions(value, kinds)):
+                return value
             return [
                 item
                 if (type(item) is float and item % 1.0 > 0.0) or type(item) in _PLAIN

@@ -14,7 +14,7 @@ _BEGUN, _OPENED_IN, _NUMBER = range(3)
 class Kin:
     def __init__(self) -> None:
         self._words = memoryview(mmap.mmap(-1, 24)).cast("q")  # a fork shares these
-        self._file = tempfile.TemporaryFile(dir="/dev/shm")  # noqa: SIM115
+        self._file = tempfile.TemporaryFile(dir="/dev/shm", buffering=0)  # noqa: SIM115
         self._begun, self._token = 0, os.urandom(8).hex()
         self._renew_lock()
         os.register_at_fork(after_in_child=self._renew_lock)

@@ -26,7 +26,7 @@ class Declared:
         self._watch: Watch | None = None  # it shows this machine's edits, and which files any process here has read
         self._ever_read: set[str] = set()
         self._mapped: list[str] = []  # declared files that this process reads with no call of the kernel
-        self._is_watching, self._next_look = bool(plan.snapshot and settings.inputs), 0.0
+        self.is_watching, self._next_look = bool(plan.snapshot and settings.inputs), 0.0
         self._declared_places, self._output_places = self._places(settings.inputs), self._places(settings.outputs)
 
     def _places(self, names: tuple[str, ...]) -> tuple[str, ...]:
@@ -50,7 +50,7 @@ class Declared:
         self.look()
 
     def look(self) -> None:
-        if self._is_watching and self._is_a_look_due():
+        if self.is_watching and self._is_a_look_due():
             paths, self._looked_ns = list[str](), file_clock_ns()
             with suppress(OSError):
                 paths += (path for name in self._settings.inputs for path in snapshot.input_paths(self._settings, name))
@@ -91,7 +91,7 @@ class Declared:
 
     def broken(self) -> tuple[str, ...] | None:
         """Those that are not the run's. None if one cannot be read."""
-        if not self._is_watching:
+        if not self.is_watching:
             return ()
         if (key := digest(self.state, 16)) not in self._broken:
             try:

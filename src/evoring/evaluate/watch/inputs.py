@@ -95,6 +95,8 @@ class Inputs:
         self._digests: dict[tuple[str, object], str] = {}
         self._latest: Fingerprints = ()
         self._runs_programs = self._has_news = False
+        self.uses = 0  # grows whenever the problem uses a file or a variable, or starts a process
+        self._settled_at = -1  # until `uses` grows beyond this, no evaluation can change `_latest`
         self._began_ns = self._load_began_ns = file_clock_ns()
         copy = OwnCopy(settings, plan) if plan.copies else None
         self._files = Names(settings, plan, str(copy.root) if copy else "")
@@ -113,13 +115,12 @@ class Inputs:
             import_from_copy(plan.copies.homes, folder) if plan.copies else redirect_imports(settings, plan)
         self._loader = os.getpid()
         self._scripts = Scripts(self._note_reported)
-        self.keep_reads_in = self._scripts.keep_reads_in
         audit.listen(self._note)
         self._program_mark = os.fsdecode(plan.program_mark)
         if report := os.environ.pop(starts.REPORT, self._program_mark):
             audit.listen(starts.reporter(report))
         if self.project:
-            os.register_at_fork(before=self.project.note_fork, after_in_child=self._scripts.report_to_the_parent)
+            os.register_at_fork(before=self._note_fork, after_in_child=self._scripts.report_to_the_parent)
 
     def enter_worker(self) -> None:
         self._unread.resume()
@@ -134,19 +135,30 @@ class Inputs:
 
     def leave(self, has_failed: bool) -> Verdict | None:
         """After that call. None if it counts."""
-        if not self.project:
+        if not (project := self.project):
             return None
-        self._read_scripts()
-        verdict = self.project.end(has_failed)
-        may_be_marked = self._program_mark and (self.project.runs_programs or self._loading is not None)
-        if may_be_marked and os.access(self._program_mark, os.F_OK):  # it holds the loads of later workers too
-            return Verdict(True, HELD + starts.TOO_LATE)
+        if self.uses != self._settled_at and self._may_have_children:
+            self._scripts.finish()
+        verdict = project.end(has_failed)
+        if project.runs_programs or self._loading is not None:
+            self.uses += 1
+            if self._program_mark and os.access(self._program_mark, os.F_OK):  # it holds later workers' loads too
+                return Verdict(True, HELD + starts.TOO_LATE)
         return verdict
 
-    def _read_scripts(self) -> None:
-        has_children = self._runs_programs or (self.project and self.project.runs_programs)
-        if has_children or "multiprocessing.spawn" in sys.modules:  # it starts Pythons with no audit event
-            self._scripts.finish()
+    @property
+    def _may_have_children(self) -> bool:
+        has_children = self._runs_programs or bool(self.project and self.project.runs_programs)
+        return has_children or "multiprocessing.spawn" in sys.modules  # it starts Pythons with no audit event
+
+    def keep_reads_in(self, file: str) -> None:
+        self.uses += 1
+        self._scripts.keep_reads_in(file)
+
+    def _note_fork(self) -> None:
+        self.uses += 1
+        if self.project:
+            self.project.note_fork()
 
     def loaded(self) -> Fingerprints:
         self._scripts.finish()
@@ -188,7 +200,17 @@ class Inputs:
 
     def fingerprints(self) -> Fingerprints:
         """Ends an evaluation."""
-        self._read_scripts()
+        if (uses := self.uses) == self._settled_at:
+            return self._latest
+        found = self._fingerprints()
+        needs_looks = self._may_have_children or self._held or self._declared.is_watching
+        if self._evaluations and not (needs_looks or (self._settings.noisy and self._unread.has_folders)):
+            self._settled_at = uses
+        return found
+
+    def _fingerprints(self) -> Fingerprints:
+        if self._may_have_children:
+            self._scripts.finish()
         self._scripts.keep_reads_in("")
         if self.project and len(self.project.foreign) != len(self._foreign):
             self._foreign, self._has_news = sorted(self.project.foreign), True
@@ -358,6 +380,7 @@ class Inputs:
         return self.states if listing in self._loaded else self.states.keys() | self._expected
 
     def _note(self, use: Use, path: str) -> None:
+        self.uses += 1
         if use is Use.VARIABLE:
             if path not in self._variables and path not in VOLATILE and path not in self._settings.environment:
                 self._variables, self._has_news = self._variables | {path}, True

@@ -1,5 +1,6 @@
 """The parents that orders name. The ring process writes each to the arena once, and a worker decodes it once."""
 
+import re
 import struct
 from collections import OrderedDict
 from collections.abc import Iterable
@@ -15,6 +16,7 @@ OVERHEAD_BYTES = 768
 _NAME = struct.Struct("=16s16sIdiii")  # a record's id, digest, checksum and fitness, and the block of its body
 _CONTENT_BYTES = 36  # of a name: those that tell one record from another
 NAME_BYTES = _NAME.size
+_keys_in = re.compile(b"(.{%d}).{%d}" % (_CONTENT_BYTES, NAME_BYTES - _CONTENT_BYTES), re.DOTALL).findall
 
 
 class ParentStore:
@@ -54,17 +56,17 @@ class ParentCache:
     def __init__(self, segments: Segments) -> None:
         self._segments = segments
         self._cache: OrderedDict[bytes, Parent] = OrderedDict()
-        self._room_bytes = CACHE_BYTES
+        self._cached, self._room_bytes = self._cache.get, CACHE_BYTES
         self._last = b"", 0, 0
 
     def get(self, names: bytes, start: int, stop: int) -> list[Parent]:
         """Those whose names lie between two offsets."""
-        cache, found, self._last = self._cache, [], (names, start, stop)
-        while start < stop:
-            key = names[start : start + _CONTENT_BYTES]
-            found.append(cache.get(key) or self._add(key, *_NAME.unpack_from(names, start)))
-            start += NAME_BYTES
-        return found
+        self._last = names, start, stop
+        found = list(map(self._cached, keys := _keys_in(names, start, stop)))
+        if None in found:
+            fields = _NAME.iter_unpack(names[start:stop])
+            return [self._cached(key) or self._add(key, *each) for key, each in zip(keys, fields, strict=True)]
+        return found  # type: ignore[return-value]
 
     def last_records(self) -> tuple[Record, ...]:
         """Those of the last `get`, whose job must still lack an outcome."""

@@ -12,9 +12,10 @@ class Surroundings:
 
     def __init__(self) -> None:
         self._folder = os.getcwdb()
-        # Comparing the dict behind `os.environ` takes under a microsecond, and copying through its interface fifty.
+        # Comparing the dict behind `os.environ` is fifty times as quick as copying through its interface.
         self._variables: dict[bytes, bytes] = vars(os.environ)["_data"]
         self._saved = dict(self._variables)
+        self._hears_of_changes = self._is_unchanged = False  # the variables
         with open("/proc/self/status", "rb") as status:  # `os.umask` cannot read it without changing it for a moment
             self._umask = int(status.read().partition(b"Umask:")[2].split()[0], 8)
 
@@ -34,11 +35,12 @@ class Surroundings:
                 os.chdir(self._folder)
         if os.umask(self._umask) != self._umask:
             changed.add(b"=umask")
-        if self._variables != self._saved:
+        if not self._is_unchanged and self._variables != self._saved:
             changed.update(name for name, _ in self._variables.items() ^ self._saved.items())
             for name in self._variables.keys() - self._saved.keys():
                 del os.environb[name]
             os.environb.update(self._saved.items() - self._variables.items())
+        self._is_unchanged = self._hears_of_changes
         return changed
 
     def keep_what_imports_set(self) -> None:
@@ -46,6 +48,7 @@ class Surroundings:
 
         def watched(change: Callable[..., None]) -> Callable[..., None]:
             def call(name: bytes, *value: bytes) -> None:
+                self._is_unchanged = False
                 change(name, *value)
                 if _is_importing(sys._getframe()):
                     self._saved.pop(os.fsencode(name), None)
@@ -54,6 +57,7 @@ class Surroundings:
             return call
 
         os.putenv, os.unsetenv = watched(os.putenv), watched(os.unsetenv)  # `os.environ` calls these
+        self._hears_of_changes = True
 
 
 def _is_importing(frame: FrameType | None) -> bool:

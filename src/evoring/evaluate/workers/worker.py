@@ -8,6 +8,8 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Iterable, Iterator
+from operator import attrgetter
 from random import Random
 from typing import NoReturn, TypeVar
 
@@ -23,6 +25,7 @@ from evoring.evaluate.protocol import (
     HANDING_OVER,
     LONGEST_BATCH_S,
     LONGEST_ORDER_S,
+    MADE,
     NO_JOB,
     ROWS_OF_ORDERS,
     ROWS_WRITTEN,
@@ -46,6 +49,7 @@ from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 T = TypeVar("T")
 
+_id, _EVALUATION = attrgetter("id"), Kind.EVALUATION  # a member of an enumeration is slow to look up
 RETRIES = 4  # of an evaluation that raises while its inputs keep changing
 TIDYING_S = (
     0.05  # after the function has returned. Beyond that, the result has waited and the evaluation has not lasted
@@ -145,10 +149,7 @@ class Worker:
         elif isinstance(request, protocol.Reproduce):
             channel.add(self._reproduce(*request.sample, scale=request.scale))
         elif isinstance(request, protocol.Invent):
-            child = self._child(CHECK_JOB, Random(request.seed), [])
-            channel.add(
-                protocol.Children(CHECK_JOB, [child[0]], [child[1]], 0.0) if isinstance(child, tuple) else child
-            )
+            self._breed_some(CHECK_JOB, Random(request.seed), [[]])
         elif isinstance(request, protocol.Inspect):
             channel.add(values_of(self._problem))
         elif isinstance(request, protocol.Amend):
@@ -158,7 +159,7 @@ class Worker:
 
     def _begin_evaluation(self, id: bytes) -> None:
         """It may wait for a turn, which is no part of the timeout."""
-        self._inputs.enter(Kind.EVALUATION, id)
+        self._inputs.enter(_EVALUATION, id)
         if self._noisy_scratch:
             self._noisy_scratch.begin()
 
@@ -169,7 +170,8 @@ class Worker:
         verdict = self._inputs.leave(has_failed)
         if self._noisy_scratch and not self._channel.is_fork and not self._noisy_scratch.end():
             verdict = Verdict(needs_a_new_process=False)
-        self._is_spent |= bool(verdict and verdict.needs_a_new_process)
+        if verdict and verdict.needs_a_new_process:
+            self._is_spent = True
         return verdict
 
     def _void(self, job: int, verdict: Verdict, began: float, id: bytes = b"") -> protocol.Raised | None:
@@ -216,10 +218,6 @@ class Worker:
         if self._may_interrupt:
             self._channel.tell(protocol.Wrote(name))
 
-    def _goes_on(self, job: int, deadline: float) -> bool:
-        """With a job that is not the first of its order."""
-        return not self._is_spent and time.monotonic() < deadline and self._taker.may_begin(job)
-
     def _give_back(self) -> None:
         """The rest of the order. A worker that leaves does so anyway."""
         if not self._is_spent:
@@ -228,71 +226,80 @@ class Worker:
     def _breed(self, order: protocol.BreedOrder) -> None:
         """The children share one write. A crash may lose them, and then others are bred in their place."""
         first, seed, counts, names = order
-        channel, parents, rng = self._channel, self._taker.parents, Random(int(seed, 16))
-        deadline, stop = (began := time.monotonic()) + LONGEST_ORDER_S, 0
-        children: list[tuple[bytes, bytes]] = []
-        for job, count in enumerate(counts, first):
-            if job != order[0] and not self._goes_on(job, deadline):
-                break
-            child = self._child(job, rng, parents.get(names, stop, stop := stop + count * NAME_BYTES))
-            if isinstance(child, tuple):
-                children.append(child)
-            else:
-                self._add_children(first, children, began)
-                channel.add(child)
-                first, children, began = job + 1, [], time.monotonic()
-        self._add_children(first, children, began)
-        if first + len(children) < order[0] + len(counts):
+        job, rng, families = first, Random(int(seed, 16)), self._families(first, counts, names)
+        for parents in families:
+            job += self._breed_some(job, rng, itertools.chain([parents], families))
+        if job < first + len(counts):
             self._give_back()
-        channel.flush()
+        self._channel.flush()
 
-    def _add_children(self, job: int, children: list[tuple[bytes, bytes]], began: float) -> None:
-        if children:
-            ids, structures = map(list, zip(*children, strict=True))
-            self._channel.add(protocol.Children(job, ids, structures, time.monotonic() - began))
+    def _families(self, first: int, counts: list[int], names: bytes) -> Iterator[list[Parent]]:
+        """The parents of each job of an order, for as long as that may begin."""
+        get, may_begin, stop = self._taker.parents.get, self._taker.may_begin, 0
+        deadline = time.monotonic() + LONGEST_ORDER_S
+        for job, count in enumerate(counts, first):
+            if job != first and (self._is_spent or time.monotonic() > deadline or not may_begin(job)):
+                return
+            yield get(names, stop, stop := stop + count * NAME_BYTES)
 
-    def _child(self, job: int, rng: Random, parents: list[Parent]) -> tuple[bytes, bytes] | protocol.Raised:
-        self._inputs.enter(Kind.BREEDING)
-        self._channel.words[RUNNING_JOB], began = job, time.monotonic()
-        child: tuple[bytes, bytes] | protocol.Raised
-        try:
-            child = problem.breed(self._problem, rng, parents)
-        except BaseException as error:  # sys.exit() in user code is just another failure
-            child = self._raised(job, error, began)
-        verdict = self._end_call(has_failed=not isinstance(child, tuple))
+    def _breed_some(self, first: int, rng: Random, families: Iterable[list[Parent]]) -> int:
+        """Up to the first child that fails or uses a file, as one watched call. Gives the number of jobs answered."""
+        inputs, words, ids, structures, raised = self._inputs, self._channel.words, [], [], None
+        inputs.enter(Kind.BREEDING)
+        began, uses = time.monotonic(), inputs.uses
+        for job, parents in enumerate(families, first):
+            words[RUNNING_JOB] = job
+            try:
+                id, structure = problem.breed(self._problem, rng, parents)
+            except BaseException as error:  # sys.exit() in user code is just another failure
+                raised = self._raised(job, error, began)
+                break
+            ids.append(id)
+            structures.append(structure)
+            if inputs.uses != uses:
+                break
+            self._after_user_code()
+        verdict = self._end_call(has_failed=bool(raised))
         self._after_user_code()
-        return (verdict and self._void(job, verdict, began)) or child
+        if verdict and (void := self._void(first, verdict, began)):
+            self._is_spent, ids, raised = True, [], void
+        if ids:
+            self._channel.add(protocol.Children(first, ids, structures, time.monotonic() - began))
+        if raised:
+            self._channel.add(raised)
+        return len(ids) + bool(raised)
 
     def _evaluate_all(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
         """Gives the time that the last took."""
         first, ids, structures, bars, counts, names, floor, peer = order
-        taker, deadline, stop, seconds = self._taker, time.monotonic() + LONGEST_ORDER_S, 0, 0.0
+        channel, seconds = self._channel, 0.0
         if peer != self._peer:  # the id may come late, or change
             self._peer = peer
             self._surroundings.set_variable("EVORING_PEER", str(peer))
-        for job, id, structure, bar, count in zip(itertools.count(first), ids, structures, bars, counts):
-            while job != first and self._channel.has_request() and not self._is_spent:
-                self._answer_between_jobs(self._channel.read())
-            if job != first and not self._goes_on(job, deadline):
-                self._give_back()
-                break
-            parents = taker.parents.get(names, stop, stop := stop + count * NAME_BYTES)
+        families, last = self._families(first, counts, names), first + len(ids) - 1
+        for job, parents, id, structure, bar in zip(itertools.count(first), families, ids, structures, bars):
             outcome = self._evaluate(job, id, structure, parents, bar, may_prune)
             lineage, began = parents[0].lineage if parents else id.hex(), time.time() - outcome.seconds
-            self._hand_over(outcome, floor, Subject(structure, tuple([each.id for each in parents]), lineage, began))
-            self._channel.progress[protocol.MADE], seconds = 0, outcome.seconds
-            self._is_spent |= self._leak_watch.leaks(seconds)
+            self._hand_over(outcome, floor, Subject(structure, tuple(map(_id, parents)), lineage, began))
+            channel.progress[MADE], seconds = 0, outcome.seconds
+            if self._leak_watch.leaks(seconds):
+                self._is_spent = True
+            if job == last:
+                return seconds
+            while channel.has_request() and not self._is_spent:
+                self._answer_between_jobs(channel.read())
+        self._give_back()
         return seconds
 
     def _evaluate(
         self, job: int, id: bytes, structure: bytes, parents: list[Parent], bar: float, may_prune: bool
     ) -> protocol.Scored | protocol.Raised:
-        trials, tries = self._trials, 0
+        trials, channel, tries = self._trials, self._channel, 0
         while True:
-            self._channel.progress[protocol.MADE] = 0
+            channel.progress[MADE] = 0
             self._begin_evaluation(id)
             began, tries, is_held = time.monotonic(), tries + 1, self._taker.figures[protocol.HOLDS_RESULTS]
-            self._channel.words[RUNNING_JOB] = job
+            channel.words[RUNNING_JOB] = job
             trials.begin(id, structure if may_prune else None)
             if self._scratch:
                 self._scratch.begin()
@@ -303,7 +310,7 @@ class Worker:
                 result = problem.score(self._problem, id, structure, parents, self._settings)
                 returned = time.monotonic()
                 if (score := result.fitness * self._sign) >= bar or result.traits:
-                    self._channel.note_made(returned, score)
+                    channel.note_made(returned, score)
                     record = self._sealed(id, structure, parents, result, began_at)
                 if verdict := self._end_call(has_failed=False):
                     weights.job.drop_draft()

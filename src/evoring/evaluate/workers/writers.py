@@ -60,5 +60,6 @@ class Writers:
         known = [reference() for reference in self._files]
         if self._open - before or not all(map(written_descriptor, known)):
             files = {id(each): each for each in (*known, *instances(io.IOBase)) if (written_descriptor(each) or 0) > 2}
-            ordered = sorted(files.values(), key=lambda each: not isinstance(each, io.TextIOBase))
+            buffered = (each for each in files.values() if type(each) is not io.FileIO)
+            ordered = sorted(buffered, key=lambda each: not isinstance(each, io.TextIOBase))
             self._files = list(map(weakref.ref, ordered))
