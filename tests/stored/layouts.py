@@ -17,6 +17,7 @@ from evoring.peer.termination.progress import ProgressSnapshot
 
 META_TYPES = {
     "aside/": Aside,
+    "incoming/": Aside,
     "best": Record,
     "catalogue/": list[int],
     "catalogue-scores/": list[float],

@@ -190,6 +190,7 @@ ObstacleKind = Literal[
     "lost_weights",
     "slow_link",
     "slow_disk",
+    "passed_over",
     "lost_entries",
     "unfound_entries",
     "held_back",

@@ -267,7 +267,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         )
         yield views.Obstacle("unsaved", message, waiting, "Free space, or mend the disks. They go on by themselves.")
     yield from signs.outliers
-    yield from (*_turns(node), *_large_weights(node))
+    yield from (*_slow_peers(node), *_turns(node), *_large_weights(node))
     if forgetting := list(node.progress.flagged(Flag.FORGETS_IDS)):
         message = "Older ids are forgotten or not looked up, so their structures may be evaluated again."
         yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")
@@ -301,6 +301,13 @@ def _mixed_scores(node: Node) -> Iterator[views.Obstacle]:
         yield MIXED_SCORES
     if flagged := node.ctx.flagged():
         yield views.Obstacle("mixed_scores", in_words(flagged), sorted({each.peer for each in flagged}), RESCORE)
+
+
+def _slow_peers(node: Node) -> Iterator[views.Obstacle]:
+    if peers := sorted(node.ctx.members.slow):
+        message = "Peers are far slower than the rest, so others hold their copies, and no list waits for them."
+        remedy = "Their `slow` events blame the processor, the disk or the link. Mend that, or `evoring drain` them."
+        yield views.Obstacle("passed_over", message, peers, remedy)
 
 
 def _turns(node: Node) -> Iterator[views.Obstacle]:

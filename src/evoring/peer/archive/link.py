@@ -188,7 +188,9 @@ class Link:
         places = {peer: ctx.config.place_of(peer) for peer in ctx.members.up & ctx.config.staying}
         if ctx.me not in places or len({each.host for each in places.values()}) == 1:  # no copy leaves the machine
             return []
-        return [peer for peer, place in places.items() if place.zone == places[ctx.me].zone]
+        return [
+            peer for peer, place in places.items() if place.zone == places[ctx.me].zone and ctx.members.is_prompt(peer)
+        ]
 
     def _furthest(self) -> list[int]:
         """Padding for a peer on this machine, or in this zone, does not cross the link that copies must.
@@ -196,12 +198,13 @@ class Link:
         A lone peer elsewhere is only one of the receivers. Repair can do without it, so its link must not decide.
         """
         members = self._ctx.members
-        placed = [peer for peer in members.alive() if peer in members.positions and peer != members.me]
+        others = [peer for peer in members.alive() if peer != members.me and members.is_prompt(peer)]
+        placed = [peer for peer in others if peer in members.positions]
         mine = [members.me] * (members.me in members.positions)
         shared = {peer: members.placement.shared(peer, mine) for peer in placed}
         ranked = sorted(shared.values())
         most = ranked[1] if len(ranked) >= RECEIVERS else min(ranked, default=0)
-        far = [peer for peer in members.alive() if peer != members.me and shared.get(peer, most) <= most]
+        far = [peer for peer in others if shared.get(peer, most) <= most]
         first = next(self._turns)
         return [far[(first + step) % len(far)] for step in range(min(len(far), RECEIVERS))]
 

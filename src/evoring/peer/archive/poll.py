@@ -192,7 +192,7 @@ class LeaderPoll:
     async def _poll(self, endings: list[bool], heartbeat: Heartbeat | None = None) -> Outcome:
         ctx, index, members = self._ctx, self._index, self._ctx.members
         began, era, epoch = ctx.ring_time(), ctx.rpc.clock.era, ctx.config.epoch
-        ranking, digest, replies = await self._round([], self._ctx.members.counted, heartbeat)
+        ranking, digest, replies = await self._round([], members.counted, heartbeat)
         answered = replies.answered
         if heartbeat and heartbeat.census:
             ctx.spawn(self._take_rows(replies.answer.rows))
@@ -221,7 +221,7 @@ class LeaderPoll:
         has_all_elites = ctx.has_elites and not self._lacks_elites(first, missing)
         if replies.answered != agreed:  # the others have not said which elites they hold
             self.missing = missing = [label for label in missing if label >= run_state.floor.rank]
-        if not (is_complete := not members.up & ctx.config.everyone - answered):
+        if not (is_complete := not members.up & ctx.config.everyone - answered - members.unpolled):
             is_recent = self._complete.era == era and began - self._complete.began < SILENT_S
             unsure = max(unsure, self._complete.unsure if is_recent else HIGHEST)
             has_all_elites &= is_recent and self._complete.has_all_elites
@@ -270,6 +270,8 @@ class LeaderPoll:
     ) -> tuple[list[Label], int, Replies[Findings]]:
         ranking, digest, most = self._index.labels, self._index.digest, self._most
         query = PollLeaders(self._index.part(news), digest, self._register.run_state.best_rank, heartbeat, most)
+        if unpolled := self._ctx.members.unpolled:
+            awaited = awaited & self._ctx.members.up - (unpolled - peerset.of([self._ctx.me]))
         return ranking, digest, await self._scatter.poll(query, lambda replies: not awaited - replies.answered)
 
     async def _learn_from(self, replies: Replies[Findings]) -> list[Label]:
@@ -311,7 +313,16 @@ class LeaderPoll:
         is_redrawn = fork.restores or config.former.listed or len(config.spans) < most
         return max(most, len(config.spans)) if is_redrawn else 0
 
-    def _on_poll(self, query: PollLeaders, sender: int) -> Findings:
+    def _on_poll(self, query: PollLeaders, sender: int) -> Findings | None:
+        """A slow peer listens, and counts as unreachable. Its leaders are listed once they have their copies."""
+        found = self._findings(query)
+        if sender == self._ctx.me or self._ctx.me not in self._ctx.members.unpolled:
+            return found
+        if found.wants_a_round:
+            self._ctx.spawn(self._register.exchange_with(sender, tries=1))
+        return None
+
+    def _findings(self, query: PollLeaders) -> Findings:
         index, archive, me = self._index, self._archive, self._ctx.me
         index.merge(query.news)
         run_state, agrees = self._register.run_state, index.digest == query.digest

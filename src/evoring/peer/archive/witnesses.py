@@ -29,10 +29,10 @@ def usual(placement: Placement, position: int) -> list[int]:
 def to_tell(members: Members, position: int, holders: Collection[int]) -> list[int]:
     """The usual ones that are up, and the next peer for each witness that is down or has become a holder."""
     peers = usual(members.placement, position)
-    told = [peer for peer in peers if members.is_alive(peer)]
+    told = [peer for peer in peers if members.is_prompt(peer)]
     for witness in peers[members.placement.copies :]:
         if witness not in told or witness in holders:
-            following = members.clockwise(members.positions[witness])
+            following = members.prompt(members.positions[witness])
             told += next(([peer] for peer in following if peer not in told and peer not in holders), [])
     return told
 
@@ -40,6 +40,6 @@ def to_tell(members: Members, position: int, holders: Collection[int]) -> list[i
 def stand_ins(members: Members, position: int, asked: Collection[int]) -> list[int]:
     """For witnesses that do not answer: the peers that follow each of them, in turn."""
     peers = usual(members.placement, position)
-    following = (members.clockwise(members.positions[each]) for each in peers[members.placement.copies :])
+    following = (members.prompt(members.positions[each]) for each in peers[members.placement.copies :])
     near = itertools.islice(itertools.chain.from_iterable(zip(*following, strict=False)), 4 * STAND_INS)
     return [peer for peer in dict.fromkeys(near) if peer not in peers and peer not in asked][:STAND_INS]

@@ -224,7 +224,10 @@ class Replicator:
             self.on_room()
 
     def _is_healthy(self, holder: int) -> bool:
-        return self._ctx.members.is_alive(holder) and holder not in self._ailing
+        """A slow peer is waited for only where no other can take its place."""
+        members = self._ctx.members
+        is_spared = holder in members.slow and holder not in members.holders_by(members.islands_rule(members.me))
+        return members.is_alive(holder) and holder not in self._ailing and not is_spared
 
     def _is_falling_behind(self, holder: int) -> bool:
         """One that is mute may be cut off, and would gain nothing if this peer paused (P7)."""
@@ -437,7 +440,7 @@ class Replicator:
     def holders(self) -> list[int]:
         members, me = self._ctx.members, self._ctx.me
         is_keeping = now() < self._keeps_holders_until
-        kept = [peer for peer in self._confirmed if is_keeping and members.is_alive(peer) and members.stays(peer)]
+        kept = [peer for peer in self._confirmed if is_keeping and members.is_prompt(peer) and members.stays(peer)]
         rule = members.islands_rule(me, max(COPIES - self._awaited(), LEAST_COPIES))
         holders = members.holders_by(rule, self._refusing, self._unresponsive(), kept)
         if all(map(self._is_lagging, holders)) or not any(map(self._is_far, holders)):

@@ -23,6 +23,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.gossip import Gossip, News
 from evoring.peer.membership.members import MemberState, Wish
+from evoring.peer.membership.slowness import Slowness
 from evoring.peer.ports import BEAT_S, Replaced
 from evoring.peer.rpc.calls import ANYONE, Message, Request
 from evoring.peer.waiting import AutoResetEvent, first_successes, now
@@ -31,6 +32,7 @@ HEARTBEAT_S = 1.0
 PING_S = 0.3
 ANSWERED_ROUNDS = 3  # a successor confirms every third delta. In between, other peers call it
 PINGS_BEFORE_SILENT = 4
+PINGS_FOR_THE_SLOW = 16  # nothing waits for such a peer, and each false verdict would move copies
 INDIRECT_PROBES = 4
 SEEDS_AT_ONCE = 4
 SEEDS_ASKED = 16
@@ -74,11 +76,13 @@ class FailureDetector:
         self._ctx = ctx
         self._members = ctx.members
         self._gossip = gossip
+        self._slowness = Slowness(ctx, gossip)
         self._seeds = [seed for seed in seeds if seed != ctx.members.mine.address]
         self._aliases: dict[str, str] = {}  # for a join address, how the peer that answered there names itself
         self._incarnation_on_disk = 0
         self._own_incarnations: set[int] = set()
         self._probing: set[int] = set()
+        self._checked: set[int] = set()  # the suspects, and the slow whose checks nobody need mind
         self._syncing = False
         self._checking_duplicate = False
         self._swept = float("-inf")
@@ -154,6 +158,7 @@ class FailureDetector:
             due = now() + self._ctx.tick_in(HEARTBEAT_S / (2 if self._ctx.health.slack_s > PING_S / 4 else 1))
             await asyncio.sleep(due - now())
             self._ctx.health.note_lag(now() - due)
+            self._slowness.look()
 
     async def _look_for_the_absent(self) -> None:
         """Absent peers are probed for ever, so that splits heal. So is a random peer, if messages show missed news."""
@@ -247,13 +252,15 @@ class FailureDetector:
         row = self._members.rows.get(peer)
         if self._ctx.health.is_crowded and len(self._members.suspects) >= CHECKS_WHEN_CROWDED:
             return
-        if row and peer != self._ctx.me and self._members.is_alive(peer) and peer not in self._members.suspects:
-            self._members.suspects.add(peer)
+        if row and peer != self._ctx.me and self._members.is_alive(peer) and peer not in self._checked:
+            self._checked.add(peer)
+            self._members.suspects.update([peer] * (peer not in self._members.slow))
             self._ctx.spawn(self._check(row, pings))
 
     async def _check(self, row: MemberState, pings: int) -> None:
         members, health, began = self._members, self._ctx.health, now()
         tries = max(health.tries(pings), 2 * pings if health.is_crowded and pings > 1 else 0)
+        tries = max(tries, PINGS_FOR_THE_SLOW) if row.is_slow and pings > 1 else tries
         if not await self._greet(row.peer, tries=tries) and members.is_alive(row.peer):
             testimony = [] if any(map(self._has_left, (row, members.mine))) else await self._probe_indirectly(row)
             in_haste = pings < PINGS_BEFORE_SILENT
@@ -266,6 +273,7 @@ class FailureDetector:
                     self._gossip.announce(row.declared_down())
                     self._ctx.log("peer_down", peer=row.peer)
         members.suspects.discard(row.peer)
+        self._checked.discard(row.peer)
 
     def _has_left(self, row: MemberState) -> bool:
         """Such a peer is about to exit. No verdict on it or by it matters, and a wave would cause thousands."""

@@ -1,7 +1,8 @@
 """Which live peers hold a set: its usual holders (`placement`), and stand-ins for those that are down or unable.
 
 A stand-in is one of the next peers clockwise. If the others would leave the set in one zone, rack or host, it is the
-next peer outside, unless so few are left there that they would be swamped.
+next peer outside, unless so few are left there that they would be swamped. A slow peer (`slowness`) is replaced
+like one that is down, but comes last of all as a stand-in, so that it still serves where no other can.
 """
 
 import itertools
@@ -28,10 +29,11 @@ class Rule(NamedTuple):
 class Holders:
     """For one config, and one belief about who is up."""
 
-    def __init__(self, placement: Placement, live: Container[int]) -> None:
+    def __init__(self, placement: Placement, live: Container[int], slow: Collection[int] = ()) -> None:
         """`live` has the members that are up, and not leaving."""
         self._placement = placement
         self._live = live
+        self._slow = slow
         self._untroubled: dict[Rule, list[int]] = {}
         self._sizes: dict[int, Counter[int]] = {}  # by level: how many of the live are in each domain
 
@@ -46,7 +48,7 @@ class Holders:
     def in_order(self, rule: Rule) -> Iterator[int]:
         """Every live peer once: the holders, of which the first two are in two zones, and then those that follow."""
         usual = self.usual(rule)
-        chosen = [peer for peer in usual if peer in self._live]
+        chosen = [peer for peer in usual if peer in self._live and peer not in self._slow]
         if len(chosen) < len(usual):
             chosen = self._completed(rule, chosen, len(usual))
         yield from chosen
@@ -89,16 +91,18 @@ class Holders:
                 yield peer
 
     def clockwise(self, position: int, least_capacity: float) -> Iterator[int]:
-        """The live peers from a position. Those that are too narrow come after all the others."""
+        """The live peers from a position. Those that are too narrow come after the others, and then the slow."""
         ids, capacities = self._placement.ids, self._placement.capacities
-        narrow = []
+        narrow, slow = [], []
         for step in range(len(ids)):
             if (peer := ids[(position + step) % len(ids)]) in self._live:
-                if capacities[peer] >= least_capacity:
+                if peer in self._slow:
+                    slow.append(peer)
+                elif capacities[peer] >= least_capacity:
                     yield peer
                 else:
                     narrow.append(peer)
-        yield from narrow
+        yield from narrow + slow
 
     def _completed(self, rule: Rule, chosen: list[int], count: int) -> list[int]:
         held, owners = [*self._owner(rule), *chosen], len(self._owner(rule))
@@ -118,7 +122,7 @@ class Holders:
         for level, domain in self._confining(rule, held):
             return next((peer for peer in self._others(rule, held) if level.domains[peer] != domain), None)
         nearest = itertools.islice(self._others(rule, held), LOOK_AHEAD)
-        return min(nearest, key=lambda peer: self._placement.shared(peer, held), default=None)
+        return min(nearest, key=lambda peer: (peer in self._slow, self._placement.shared(peer, held)), default=None)
 
     def _others(self, rule: Rule, named: Container[int]) -> Iterator[int]:
         size = self._placement.capacities.get(rule.owner, 0) if rule.owner is not None else 0

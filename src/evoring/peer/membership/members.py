@@ -32,6 +32,7 @@ from evoring.peer.waiting import now
 TIE_BREAK_BITS = 24
 BUCKETS = 32
 GIVEN_UP_KEPT = 16
+SLOW_ONE_IN = 4  # at most so many of the live are passed over as slow
 NEWS_ROWS = 10  # what fits in a datagram beside a quorum round
 
 Stamp = tuple[int, int, int]
@@ -56,6 +57,7 @@ class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
     down_s: float = 0.0  # since it was declared down
     seat: int = 0  # the low bits of the seat that it runs at, if it joined at another
     stands_in: bool = False  # `recover` gave it the id of an absent member, which may yet return
+    is_slow: bool = False  # see `slowness`
 
     @classmethod
     def first(cls, member: Member, address: str, host: str) -> "MemberState":
@@ -96,6 +98,7 @@ class Members:
         self._copies = copies
         self._is_alive: set[int] = set()
         self._holds: set[int] = set()  # the members that are alive, and not leaving
+        self._flagged: set[int] = set()  # those of them that say that they are slow
         self._up = NOBODY
         self._flipped: set[int] = set()  # the peers that have come or gone since `_up` was right
         self._alive: list[int] | None = None
@@ -159,6 +162,23 @@ class Members:
             self._up, self._flipped = self._up ^ peerset.of(self._flipped), set()
         return self._up
 
+    @property
+    def slow(self) -> Collection[int]:
+        """The live peers that are passed over. None passes itself over, or two might drop a copy for each other."""
+        return self._flagged if len(self._flagged) <= self.most_slow else sorted(self._flagged)[: self.most_slow]
+
+    @property
+    def most_slow(self) -> int:
+        return len(self._holds) // SLOW_ONE_IN
+
+    @property
+    def unpolled(self) -> PeerSet:
+        """The slow, unless a majority needs them."""
+        return slow if self._flagged and self.is_majority(self.up - (slow := peerset.of(self.slow))) else NOBODY
+
+    def is_prompt(self, peer: int) -> bool:
+        return peer in self._is_alive and (peer == self.me or peer not in self.slow)
+
     def is_alive(self, peer: int) -> bool:
         return peer in self._is_alive
 
@@ -206,6 +226,10 @@ class Members:
         """The live peers from a position, once round."""
         return self._walk(position, self._is_alive)
 
+    def prompt(self, position: int) -> Iterator[int]:
+        """As `clockwise`, without the slow."""
+        return filter(self.is_prompt, self.clockwise(position))
+
     def distance(self, position: int, peer: int) -> int:
         """How many places clockwise from a position the peer sits."""
         return (self.positions[peer] - position) % self.size
@@ -240,7 +264,7 @@ class Members:
 
     def owner_of(self, id: bytes) -> int:
         usual = self.order[position := self.position_of(id)]
-        return usual if usual in self._holds else next(self.holders(position), self.me)
+        return usual if usual in self._holds and usual not in self._flagged else next(self.holders(position), self.me)
 
     def spans_held(self, copies: int) -> list[Span]:
         """This peer's segment, and then the others of which it is a usual holder."""
@@ -290,7 +314,7 @@ class Members:
     @property
     def _holders(self) -> Holders:
         if self._live_holders is None:
-            self._live_holders = Holders(self.placement, self._holds)
+            self._live_holders = Holders(self.placement, self._holds, set(self.slow) - {self.me})
         return self._live_holders
 
     def next_alive(self) -> int:
@@ -319,6 +343,10 @@ class Members:
 
     def wish_for(self, wish: Wish) -> None:
         self.mine = msgspec.structs.replace(self.mine, version=self.mine.version + 2, wish=wish)
+        self._replace(self.mine)
+
+    def declare_slow(self, is_slow: bool) -> None:
+        self.mine = msgspec.structs.replace(self.mine, version=self.mine.version + 2, is_slow=is_slow)
         self._replace(self.mine)
 
     def merge(self, rows: Iterable[MemberState]) -> None:
@@ -384,14 +412,16 @@ class Members:
         """Whether it has changed."""
         row, member = self.rows.get(peer), self.config.by_id.get(peer)
         is_alive = row is not None and row.up and peer not in self.silent
-        has_held = peer in self._holds
+        before = peer in self._holds, peer in self._flagged
         self._holds.discard(peer)
-        if is_alive and member and not member.leaving:
+        self._flagged.discard(peer)
+        if row and is_alive and member and not member.leaving:
             self._holds.add(peer)
+            self._flagged.update([peer] * row.is_slow)
         if is_alive != (peer in self._is_alive):
             self._is_alive ^= {peer}
             self._flipped ^= {peer}
-        elif has_held == (peer in self._holds):
+        elif before == (peer in self._holds, peer in self._flagged):
             return False
         self._forget_what_is_derived()
         return True

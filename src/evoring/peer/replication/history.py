@@ -134,7 +134,7 @@ class HistoryCopies(Keeper[str, int]):
         ages = [(peer, now() - t) for (_, peer), t in self._new_rows_since.items() if peer not in self._failed_at]
         piles = Counter(peer for peer, age_s in ages if age_s > PILE[1])
         late = (peer for peer, age_s in ages if age_s > LATE_S or piles[peer] >= PILE[0])
-        return not all(map(self._ctx.health.is_mute, late))
+        return not all(self._ctx.health.is_mute(peer) or peer in self._ctx.members.slow for peer in late)
 
     @property
     def left_behind(self) -> list[str]:

@@ -349,7 +349,10 @@ class Rpc:
             call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
             is_mine = self._first_call < envelope.call <= self._last_call and len(payload) <= DATAGRAM_PAYLOAD_BYTES
             if is_mine and row and (call is None or call.address == row.address):
-                self._health.note_answer(envelope.sender, now() - envelope.sent_ms / 1000, _is_large(envelope.call))
+                if row.is_slow:
+                    self._health.note_slow_answer(row.peer)
+                else:
+                    self._health.note_answer(row.peer, now() - envelope.sent_ms / 1000, _is_large(envelope.call))
             if call is not None and envelope.body == _REFUSAL:
                 self._note_refusal(envelope.call)
             elif call is not None:

@@ -69,9 +69,18 @@ class Health:
 
     @property
     def slack_s(self) -> float:
+        return min(SLACK_PER_DELAY * max(self.round_trips_s, self._lags_s[-1], 0.0), MAX_SLACK_S)
+
+    @property
+    def round_trips_s(self) -> float:
+        """Their median over the peers that have just answered."""
         since = now() - SAMPLE_LASTS_S
         recent_s = sorted([took_s for when, took_s in self._round_trips.values() if when > since]) or [0.0]
-        return min(SLACK_PER_DELAY * max(recent_s[(len(recent_s) - 1) // 2], self._lags_s[-1], 0.0), MAX_SLACK_S)
+        return recent_s[(len(recent_s) - 1) // 2]
+
+    @property
+    def lag_s(self) -> float:
+        return max(self._lags_s[-2:])
 
     @property
     def load_slack_s(self) -> float:
@@ -201,6 +210,11 @@ class Health:
         """Whether it gives reason to doubt that peer."""
         self._timeouts[peer] = self._timeouts.get(peer, 0) + 1
         return self._timeouts[peer] >= self.telling_timeouts
+
+    def note_slow_answer(self, peer: int) -> None:
+        """That of a peer which is known to be slow says nothing of the network or the load."""
+        self.forget(peer)
+        self._answered_at[peer] = now()
 
     def note_answer(self, peer: int, took_s: float, is_large: bool = False) -> None:
         """Timeouts count as losses only now that the peer has shown itself to be alive."""

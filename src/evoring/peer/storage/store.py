@@ -54,6 +54,11 @@ class Store:
         return now() < self._slow_until or any(now() - due > SLOW_S for due in self._writes_due)
 
     @property
+    def delay_s(self) -> float:
+        """Of the last write, or of one that is taking longer."""
+        return max([self.write_s, *(now() - due for due in self._writes_due)])
+
+    @property
     def is_blank(self) -> bool:
         """It has never taken a write."""
         return not self._has_tables

@@ -133,11 +133,11 @@ class Census:
         return msgspec.msgpack.encode(self._request_for(group)) if is_whole else b""
 
     def answer_the_poll(self, heartbeat: Heartbeat) -> list[bytes]:
-        """A long answer goes by itself, so that the poll's stays within a datagram."""
+        """A long answer goes by itself, so that the poll's stays within a datagram. So does a slow peer's."""
         if not heartbeat.census or heartbeat.holder == self._ctx.me:
             return []
         table = self._on_ask_rows(msgspec.msgpack.decode(heartbeat.census, type=AskRows), heartbeat.holder)
-        if len(encoded := msgspec.msgpack.encode(table)) <= RIDING_BYTES:
+        if len(encoded := msgspec.msgpack.encode(table)) <= RIDING_BYTES and self._ctx.me not in self._ctx.members.slow:
             return [encoded]
         self._ctx.rpc.tell([heartbeat.holder], Publish(None, table))
         return []
@@ -324,7 +324,9 @@ class Census:
             yield ctx.me
         elif live := list(group & ctx.members.up):
             first = int(ctx.ring_time() // TURN_S) % len(live)
-            in_turn = sorted(live[first:] + live[:first], key=ctx.members.suspects.__contains__)
+            in_turn = sorted(
+                live[first:] + live[:first], key=lambda peer: (peer in ctx.members.slow, peer in ctx.members.suspects)
+            )
             yield in_turn[0]
             yield from ctx.rng.sample(in_turn[1:], min(len(live), RELAYS_TRIED) - 1)
 
@@ -360,7 +362,7 @@ class Census:
         if request.collects:
             await self._collect(group)
         rows = progress.snapshot(group, progress.notes_digest).rows
-        times = sorted(row.reported for row in current(ctx, rows) if ctx.members.is_alive(row.peer))
+        times = sorted(row.reported for row in current(ctx, rows) if ctx.members.is_prompt(row.peer))
         return GroupCount(
             relay=ctx.me,
             totals=Totals.sum(row.totals for row in rows),

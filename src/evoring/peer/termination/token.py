@@ -122,7 +122,7 @@ class TokenRing:
         tried = set[int]()
         while self.held is arrived and mark.identity == self.seen.identity and not (tried and self._is_ahead(mark)):
             here = members.positions[self._ctx.me]
-            willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
+            willing = (p for p in members.prompt(here + 1) if p not in tried and p not in members.suspects)
             peer = next(willing, self._ctx.me)
             there = members.positions[peer]
             laps = mark.travel // LAP + (there <= mark.travel % LAP)
@@ -180,7 +180,7 @@ class TokenRing:
         self._ctx.rpc.tell([self._likely_holder()], BestCommitted(self.best_score))
 
     def _likely_holder(self) -> int:
-        return next(self._ctx.members.clockwise(self.seen.travel % LAP + 1), self._ctx.me)
+        return next(self._ctx.members.prompt(self.seen.travel % LAP + 1), self._ctx.me)
 
     def _note_the_best(self, news: Token | BestCommitted, sender: int) -> None:
         self._best_score = _higher(self._best_score, news.best_score)
@@ -243,7 +243,7 @@ class TokenRing:
 
     async def _defer(self) -> bool:
         ctx = self._ctx
-        before = list(itertools.takewhile(lambda peer: peer != ctx.me, ctx.members.clockwise(0)))
+        before = list(itertools.takewhile(lambda peer: peer != ctx.me, ctx.members.prompt(0)))
         peers = dict.fromkeys([*before[-1:], *ctx.rng.sample(before, min(len(before), DEFER_TO_PEERS))])
         timeout_s, hedge_s, within_s = DEFER_S, DEFER_HEDGE_S, DEFER_WITHIN_S
         if ctx.health.is_crowded:

@@ -1,0 +1,97 @@
+"""A peer that is far slower than the rest says so, and is then passed over like a dead one.
+
+Others cannot tell whose fault a late answer is, but the peer itself sees its loop lag, its disk crawl, or every round
+trip take long. Meanwhile it asks others how they fare, since a load that all share is nobody's fault.
+Its word is a flag in its row. It then holds no copies and has no turn as an owner, a hub or the token's holder, unless
+nobody else can, and no list waits for it. It stays a member and a voter, searches on, and must report done.
+
+Being spared may be all that has made it well. So each relapse doubles the time for which it must be well.
+"""
+
+import functools
+import math
+import statistics
+from collections import deque
+
+from evoring.peer.context import Context
+from evoring.peer.membership.gossip import Gossip
+from evoring.peer.rpc.calls import Request
+from evoring.peer.waiting import now
+
+LATE_S = 0.5  # as long as a write waits before it turns to another peer
+SYNCS_WEIGHT = 1 / 3  # disks are allowed longer
+LASTS_S = 4.0  # so that one pause does not count
+WELL_LOOKS = 3  # in a row
+TIMES_SLOWER = 4
+ANSWERS = 4
+ASK_S = 60.0  # a starved peer may be long in reading its answers
+PROBATION_S = (15.0, 480.0)
+
+
+class AskDelay(Request[float], frozen=True):
+    pass
+
+
+class Slowness:
+    def __init__(self, ctx: Context, gossip: Gossip) -> None:
+        self._ctx = ctx
+        self._gossip = gossip
+        self._late_since = math.inf
+        self._answers: deque[tuple[float, float]] = deque(maxlen=2 * ANSWERS)  # the round trip, and the other's delay
+        self._well_looks = 0
+        self._last_late_at = self._recovered_at = -math.inf
+        self._probation_s = PROBATION_S[0]
+        ctx.rpc.serve(AskDelay, lambda *_: max(self._delays_s(ctx.health.round_trips_s).values()))
+
+    def look(self) -> None:
+        """Call after each measurement of the loop's lag."""
+        ctx, members = self._ctx, self._ctx.members
+        is_late = max(self._delays_s(ctx.health.round_trips_s).values()) > LATE_S
+        self._well_looks = 0 if is_late else self._well_looks + 1
+        if is_late:
+            self._last_late_at = now()
+        if members.mine.is_slow:
+            if ctx.me not in members.slow or now() - self._last_late_at > self._probation_s:
+                self._recovered_at = now()
+                self._declare(None)
+        elif is_late and self._may_be_spared():
+            self._late_since = min(self._late_since, now())
+            if now() - self._late_since >= LASTS_S and (cause := self._cause()):
+                is_relapse = now() - self._recovered_at < PROBATION_S[1]
+                self._probation_s = min(2 * self._probation_s, PROBATION_S[1]) if is_relapse else PROBATION_S[0]
+                self._declare(cause)
+            for peer in members.others(1 if len(self._answers) >= ANSWERS else 2):
+                ctx.rpc.ask(peer, AskDelay(), ASK_S, functools.partial(self._note_answer, now()))
+        if self._well_looks >= WELL_LOOKS or members.mine.is_slow:
+            self._late_since = math.inf
+            self._answers.clear()
+
+    def _note_answer(self, asked_at: float, delay_s: float | None) -> None:
+        if delay_s is not None and asked_at >= self._late_since:
+            self._answers.append((now() - asked_at, delay_s))
+
+    def _delays_s(self, round_trip_s: float) -> dict[str, float]:
+        ctx = self._ctx
+        return {"processor": ctx.health.lag_s, "disk": SYNCS_WEIGHT * ctx.store.delay_s, "link": round_trip_s}
+
+    def _cause(self) -> str | None:
+        """The link is judged by these small calls, since large ones also wait behind the weights on a sound link."""
+        if len(self._answers) < ANSWERS:
+            return None
+        round_trip_s, usual_s = map(statistics.median, zip(*self._answers, strict=True))
+        delays_s = self._delays_s(round_trip_s)
+        is_an_outlier = max(delays_s.values()) > TIMES_SLOWER * usual_s
+        return next((cause for cause, delay_s in delays_s.items() if delay_s > LATE_S and is_an_outlier), None)
+
+    def _may_be_spared(self) -> bool:
+        """A newcomer is busy with its share, and would never get that."""
+        ctx, members = self._ctx, self._ctx.members
+        return ctx.me in ctx.config.voters and members.stays(ctx.me) and len(members.slow) < members.most_slow
+
+    def _declare(self, cause: str | None) -> None:
+        self._ctx.members.declare_slow(cause is not None)
+        self._gossip.announce(self._ctx.members.mine)
+        if cause:
+            self._ctx.log("slow", cause=cause)
+        else:
+            self._ctx.log("not_slow")
