@@ -282,3 +282,9 @@ def test_a_burst_of_full_pages_is_refused_and_not_queued(served, connect):
     statuses = [read_answer(sock)[0] for sock in burst]
     assert set(statuses) == {200, 429} and statuses.count(200) < 30
     assert served.ask("GET", "/v1/best")[0] == 200
+
+
+def test_pages_that_have_used_up_their_time_leave_the_others_theirs(served, monkeypatch):
+    monkeypatch.setattr(limits, "FULL_PAGE_PRICE_S", 3600)
+    paths = "/v1/candidates?full=true", "/v1/best", "/v1/top", "/v1/candidates"
+    assert [served.ask("GET", path)[0] for path in paths] == [200, 200, 200, 429]

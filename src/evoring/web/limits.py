@@ -12,6 +12,7 @@ BACKLOG = 2048
 # for all that has shown no token yet. After the finish no evaluation needs the cores, so clients get the most.
 CLIENTS_SHARE, MOST_CLIENTS_SHARE = 0.20, 0.70
 DOOR_SHARE, MOST_DOOR_SHARE = 0.15, 0.25
+MOST_LISTING_SHARE = 0.25  # pages of the archive have a share of their own, as one takes as long as a hundred reads
 BURST_S = 0.05
 
 # Prices of the work that happens inside libraries, where it cannot be metered.

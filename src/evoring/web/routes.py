@@ -64,6 +64,7 @@ class Routes:
         self._api = api
         self._in_use, self._sender = in_use, sender
         self._budget = budget
+        self.pages_budget = Budget(min(budget.share, limits.MOST_LISTING_SHARE), limits.BURST_S)
         self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
         self._history = HistoryReader(api, budget)
@@ -110,6 +111,9 @@ class Routes:
             "/v1/peers/*/drain": {"POST": functools.partial(self._of_one_peer, api.drain)},
             "/v1/peers/*/retire": {"POST": functools.partial(self._of_one_peer, api.retire)},
         }
+
+    def budget_for(self, request: web.BaseRequest) -> Budget:
+        return self.pages_budget if request.path == "/v1/candidates" and request.method != "POST" else self._budget
 
     def find(self, request: web.BaseRequest) -> Handler:
         parts = request.path.split("/")
@@ -169,11 +173,11 @@ class Routes:
         return await self._listing(self._api.lineages(k), rows=k)
 
     async def _page(self, request: web.BaseRequest) -> web.StreamResponse:
-        self._budget.charge(self._poll_price_s)
+        self.pages_budget.charge(self._poll_price_s)
         after, partial = request.query.get("after") or None, _flag(request, "partial")
         if not _flag(request, "full"):
-            return await self._listing(self._api.page(after, partial), rows=_USUAL_PAGE_ROWS)
-        self._budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
+            return await self._listing(self._api.page(after, partial), _USUAL_PAGE_ROWS, self.pages_budget)
+        self.pages_budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
         async with self._downloads.of(lambda: self._api.full_page(after, partial)) as page:
             return await send(request, as_json(page))
 
@@ -330,15 +334,19 @@ class Routes:
         return await under_a_revision(request, *self._api.revision(), lambda revision: call(revision=revision))
 
     async def _listing(
-        self, listing: Awaitable[views.Top | views.Page | views.Lineages | views.Elites], rows: int
+        self,
+        listing: Awaitable[views.Top | views.Page | views.Lineages | views.Elites],
+        rows: int,
+        budget: Budget | None = None,
     ) -> web.StreamResponse:
         """Paid in advance for `rows`, or hundreds would be under way before the first was charged."""
-        self._budget.charge(rows * limits.ROW_PRICE_S)
+        budget = budget or self._budget
+        budget.charge(rows * limits.ROW_PRICE_S)
         try:
             listed = await listing
         finally:
-            self._budget.charge(-rows * limits.ROW_PRICE_S)
-        self._budget.charge(len(listed.candidates) * limits.ROW_PRICE_S)
+            budget.charge(-rows * limits.ROW_PRICE_S)
+        budget.charge(len(listed.candidates) * limits.ROW_PRICE_S)
         return as_json(listed)
 
     async def _look_up(self, call: Callable[[str, bool], Awaitable[T]], request: web.BaseRequest) -> T:

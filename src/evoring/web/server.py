@@ -126,7 +126,8 @@ class _Gate:
         self._token = run.api_token.encode()
         self._viewing_key = viewing_key(run.api_token).encode()
         self._api = api
-        self._budget, self._share_while_searching = budget, budget.share
+        self._budget = budget
+        self._shares_while_searching = {each: each.share for each in (budget, routes.pages_budget)}
         self._routes = routes
         self._address, self._started_ms = process.address, int(1000 * process.started_s)
         self._in_flight: set[asyncio.Timeout] = set()
@@ -143,7 +144,8 @@ class _Gate:
         if (connection := cast(Connection | None, request.transport)) is None:
             return web.Response()  # the client has left
         connection.begin_request()
-        self._budget.share = limits.MOST_CLIENTS_SHARE if self._api.is_finished else self._share_while_searching
+        for budget, share in self._shares_while_searching.items():
+            budget.share = limits.MOST_CLIENTS_SHARE if self._api.is_finished else share
         try:
             refused = await self._admit(request, connection)
             return await connection.budget.meter(self._answer(request, refused))
@@ -156,7 +158,7 @@ class _Gate:
         refused = self._check_access(request, connection)
         if refused is None:
             connection.trust(self._budget)
-            connection.busy = True
+            connection.busy, connection.budget = True, self._routes.budget_for(request)
         try:
             await connection.turn()
         except Refused as no_turn:
