@@ -10,10 +10,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from evoring.model.candidate import structure_id
 from evoring.model.elites import pack, unpack
 from evoring.model.record import Traits
 from evoring.model.search import ArchiveSettings, IslandSettings
-from evoring.peer.archive.index import Index
+from evoring.peer.archive import poll
+from evoring.peer.archive.index import PAGE_LABELS, Index
 from evoring.peer.archive.leaderboard import exact_ranks
 from evoring.peer.archive.store import Label
 from evoring.peer.consensus.run_state import RunState
@@ -130,3 +132,39 @@ def test_a_source_that_has_restarted_since_the_poll_does_not_vouch_for_the_index
         return await index.pull(1, as_of=now() - 1)
 
     assert [asyncio.run(pull(began_ago_s)) for began_ago_s in (0.5, 60)] == [None, []]
+
+
+@pytest.mark.parametrize("were_equal", [True, False])
+def test_a_large_index_is_pulled_in_pages_and_only_from_where_the_two_were_equal(were_equal):
+    async def pull():
+        async def call(peer, request, timeout_s, tries):
+            sizes.append(len((reply := source._on_pull(request, 0))[0].labels))
+            return reply
+
+        source, index = index_of([]), index_of([])
+        source._began, index._register.merge = now() - 60, lambda run_state: None
+        index._ctx = context(rpc=SimpleNamespace(call=call), ring_time=now)
+        source.add(found[:10_000]), index.add(found[: 10_000 - (not were_equal)])
+        index.log.note_shared(index.digest)
+        source.add(found[10_000:-1]), index.add(found[-1:])
+        await index.pull(1)
+        assert index.labels == sorted(found)
+
+    found, sizes = [Label(float(n % 97), structure_id(n), 4096, Retention.LEADER) for n in range(15_001)], []
+    asyncio.run(pull())
+    assert max(sizes) == PAGE_LABELS and (sum(sizes) == 5000 if were_equal else sum(sizes) > 5000)
+
+
+def test_a_peer_that_is_behind_names_only_its_best_leaders_and_no_list_claims_more(monkeypatch):
+    def note(polls, query, findings=poll.LeaderPoll._findings):
+        if (found := findings(polls, query)).untold > LOWEST:
+            named.append(sum(each[:2] >= found.untold for each in found.entries))
+        return found
+
+    named = []
+    monkeypatch.setattr(poll, "HELD_NAMED", 10)
+    monkeypatch.setattr(poll.LeaderPoll, "_findings", note)
+    faults = [{"kind": "partition", "at_s": 10, "for_s": 6, "victims": [3]}]
+    _, top, fitnesses = run_with(4, ArchiveSettings(size=100), faults, workload=Shape(cost_s=0.1), duration_s=25)
+    assert named and max(named) <= 10
+    assert [fitness for _, fitness in top.candidates[: top.exact_to]] == heapq.nlargest(100, fitnesses.values())

@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 from evoring.peer.archive.budget import expected_elites
+from evoring.peer.archive.index_log import IndexLog
 from evoring.peer.archive.store import Label, Rank, Segment, bucket_of
 from evoring.peer.consensus.register import Register
 from evoring.peer.consensus.run_state import Best, Floor, RunState
@@ -26,6 +27,7 @@ from evoring.peer.storage.leaders import Proof as Proof
 from evoring.peer.waiting import in_slices, now
 
 LABEL_BYTES = 40
+PAGE_LABELS = 4000
 PEERS_TOLD = (2, 4)  # of a new leader, at least and at most
 PARTS = 100  # on disk, before they are written again as one
 COMMIT_DELAY_S = 0.5
@@ -49,10 +51,12 @@ class Delivered(Request[None], frozen=True):
 
 
 class PullLeaders(Request[tuple[Leaders, float]], frozen=True):
-    """Answered with the buckets that differ, and for how long that peer has been running."""
+    """Answered with a page of what the asker may lack, worst first, and for how long that peer has been running."""
 
     gives_way = True
-    digests: list[int]
+    digests: list[int]  # of the buckets
+    earlier: list[int]  # of the whole; see `index_log`
+    after: Rank
 
 
 class Index:
@@ -61,6 +65,7 @@ class Index:
         self.is_held = bytearray()  # a digit for each of those, which `holdings` sets
         self.coverage = Coverage()
         self.covers = Edition()  # its elites are no worse than any that were shown up to this one
+        self.log = IndexLog()
         self.saved_digest: int | None = None
         self.listeners: list[Callable[[bytes], None]] = []  # told the id of each label that is added or changed
         self._ctx = ctx
@@ -162,6 +167,8 @@ class Index:
             self._elite_digests.append(self._ctx.elites.digest)
         news = [label for id, label in added.items() if id in self._all.entries]
         self._unsaved += news
+        if added:
+            self.log.note_change(self.digest, added)
         return news
 
     def _enter(self, label: Label, added: dict[bytes, Label]) -> None:
@@ -223,15 +230,20 @@ class Index:
 
     async def pull(self, peer: int, as_of: float = math.inf) -> list[Label] | None:
         """What was new. Unless that is None, this index now has all that the peer's had at that ring time."""
-        timeout_s = transfer_timeout_s(LABEL_BYTES * (self._ctx.run.archive.size + expected_elites(self._ctx.run))) / 4
-        reply = await self._ctx.rpc.call(peer, PullLeaders(list(self._all.digests)), timeout_s, tries=2)
-        if not reply or self._ctx.ring_time() - reply[1] > as_of:
-            return None
-        part = reply[0]
-        self._register.merge(RunState(best=part.best, floor=part.floor))
-        news = [label async for some in in_slices(part.labels) for label in self.add(some)]
-        self.coverage = self.coverage.merge(part.coverage)
-        self.covers = self.covers.merge(part.proof[0]) if part.proof else self.covers
+        ctx, pages, news = self._ctx, list[Leaders](), list[Label]()
+        timeout_s = transfer_timeout_s(LABEL_BYTES * min(ctx.run.archive.size + expected_elites(ctx.run), PAGE_LABELS))
+        earlier, after = [*self.log.shared, self.digest], LOWEST
+        while not pages or len(pages[-1].labels) == PAGE_LABELS:
+            request, asked_at = PullLeaders(list(self._all.digests), earlier, after), ctx.ring_time()
+            reply = await ctx.rpc.call(peer, request, timeout_s / 4, tries=2)
+            if not reply or ctx.ring_time() - reply[1] > as_of:
+                return None
+            pages.append(part := reply[0])
+            as_of, after = min(as_of, asked_at), part.labels[-1][:2] if part.labels else after
+            self._register.merge(RunState(best=part.best, floor=part.floor))
+            news += [label async for some in in_slices(part.labels) for label in self.add(some)]
+        self.coverage = self.coverage.merge(pages[0].coverage)  # the later ones may speak of what came meanwhile
+        self.covers = self.covers.merge(pages[0].proof[0]) if pages[0].proof else self.covers
         return news
 
     async def load(self) -> None:
@@ -240,6 +252,7 @@ class Index:
             self.coverage = self.coverage.merge(saved[0])
             async for some in in_slices(sorted(saved[1])):
                 self.add(some)
+            self.log.note_shared(self.digest)
         if self._ctx.has_elites:
             self.take_proof(await self._ctx.store.read(leaders.read_proof))
 
@@ -271,6 +284,7 @@ class Index:
         before, self._floor = self._floor, self._register.run_state.floor.rank
         if self._floor < before:  # it was a fork's, and that side has dropped the results below it
             self.coverage = self.coverage.merge(Coverage(gap=leaders.just_below(before)))
+            self.log.shared.clear()
         start, end = (bisect.bisect_left(self.labels, rank) for rank in (before, self._floor))
         if start != end:
             end = max(start, end)
@@ -280,10 +294,15 @@ class Index:
                 self._forget(label)
             self.labels = [*self.labels[:start], *itertools.compress(passed, stays), *self.labels[end:]]
             self.is_held[start:end] = itertools.compress(self.is_held[start:end], stays)
+            self.log.note_change(self.digest)
 
     def _on_leaders(self, part: Leaders, sender: int) -> None:
         self.merge(part)
 
     def _on_pull(self, request: PullLeaders, sender: int) -> tuple[Leaders, float]:
         differs = [mine != theirs for mine, theirs in zip(self._all.digests, request.digests, strict=True)]
-        return self.part([label for label in self.labels if differs[bucket_of(label.id)]]), now() - self._began
+        ids = self.log.since(request.earlier)
+        labels = self.labels if ids is None else sorted(filter(None, map(self.get, ids)))
+        later = itertools.islice(labels, bisect.bisect(labels, request.after, key=lambda label: label[:2]), None)
+        page = itertools.islice((label for label in later if differs[bucket_of(label.id)]), PAGE_LABELS)
+        return self.part(list(page)), now() - self._began

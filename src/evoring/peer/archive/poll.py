@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from evoring.model.record import Record
 from evoring.peer.archive.budget import budget_of, floor_for
 from evoring.peer.archive.holdings import Holdings
-from evoring.peer.archive.index import Index, Leaders
+from evoring.peer.archive.index import PAGE_LABELS, Index, Leaders
 from evoring.peer.archive.listing import Entry, merged
 from evoring.peer.archive.outbox import OVERDUE_S, Outbox
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
@@ -53,6 +53,7 @@ SOURCES = 8
 ROUNDS_IF_OVERTAKEN = 2  # by another poll, whose news has reached some indexes and not others
 MISSING_NAMED = 16  # this and the next keep an outcome within a datagram
 NEWS_LABELS = 18
+HELD_NAMED = 2000  # by a peer whose index differs. It soon agrees again, and then says all that it holds in a bit each
 ELITES_AT_A_TIME = 4000  # that one poll takes in, beside the others
 
 
@@ -72,6 +73,7 @@ class Findings(Message, frozen=True):
     lacks_elites: bool = False  # one is stuck in an outbox
     lacks_an_outbox: bool = False  # a peer has been restoring its own for as long as a result may wait there
     has_lost_elites: bool = False  # before they had copies, and nothing has outdone them
+    untold: Rank = LOWEST  # a peer whose index differs has not said what it holds from this rank down
 
 
 class PollLeaders(Query[Findings], frozen=True):
@@ -102,6 +104,7 @@ class PollLeaders(Query[Findings], frozen=True):
             any(answer.lacks_elites for answer in answers),
             any(answer.lacks_an_outbox for answer in answers),
             any(answer.has_lost_elites for answer in answers),
+            max((answer.untold for answer in answers), default=LOWEST),
         )
 
 
@@ -165,6 +168,7 @@ class LeaderPoll:
         self._take_rows = take_rows
         self._indexed: dict[int, list[bytes]] = {}  # by the digest of a recent poll: what that index had of the outbox
         self._is_pulling = False
+        self._learning: asyncio.Task[list[Label] | None] | None = None
         self._polls = Batcher(
             ctx.spawn,
             self._poll,
@@ -217,10 +221,11 @@ class LeaderPoll:
         under_way = (entry.label for entry in first.entries if not index.has(entry[:2]))
         coverage = index.coverage.settled(index.ranking)
         doubtful = (label[:2] for label in (*under_way, *missing) if not label.is_repeat)  # a repeat has no rank
-        unsure = max(first.overdue, coverage.gap, *doubtful)
-        has_all_elites = ctx.has_elites and not self._lacks_elites(first, missing)
+        untold = max(replies.answer.untold, first.untold if answered - replies.answered else LOWEST)
+        unsure = max(first.overdue, coverage.gap, untold, *doubtful)
+        has_all_elites = ctx.has_elites and untold == LOWEST and not self._lacks_elites(first, missing)
         if replies.answered != agreed:  # the others have not said which elites they hold
-            self.missing = missing = [label for label in missing if label >= run_state.floor.rank]
+            self.missing = missing = [label for label in missing if label >= max(run_state.floor.rank, untold)]
         if not (is_complete := not members.up & ctx.config.everyone - answered - members.unpolled):
             is_recent = self._complete.era == era and began - self._complete.began < SILENT_S
             unsure = max(unsure, self._complete.unsure if is_recent else HIGHEST)
@@ -252,6 +257,11 @@ class LeaderPoll:
         return outcome
 
     @property
+    def _is_large(self) -> bool:
+        """A pull may then outlast several polls."""
+        return len(self._index.labels) > PAGE_LABELS
+
+    @property
     def _most(self) -> int:
         return 2 * budget_of(self._ctx).leaders + ELITES_AT_A_TIME * self._ctx.has_elites
 
@@ -281,8 +291,10 @@ class LeaderPoll:
         reached = Coverage(self._reaches_every_segment(replies.answered), most_segments=len(ctx.config.spans))
         news = self._index.merge(Leaders(found.floor, found.coverage.merge(reached), found.copied + copied, found.best))
         for peer in self._some(list(replies.answered - peerset.unpack(found.agreed)), 1):
-            pulled = await within(PULL_S + ctx.health.slack_s, asyncio.shield(ctx.spawn(self._index.pull(peer))))
-            news += pulled or ()
+            if not self._learning or self._learning.done() or not self._is_large:
+                self._learning = ctx.spawn(self._index.pull(peer))
+                pulled = await within(PULL_S + ctx.health.slack_s, asyncio.shield(self._learning)) or []
+                news += pulled[-PAGE_LABELS:]  # this peer was behind, and whoever else lacks the rest pulls it
         return news
 
     def _reaches_every_segment(self, answered: PeerSet) -> bool:
@@ -327,14 +339,17 @@ class LeaderPoll:
         index.merge(query.news)
         run_state, agrees = self._register.run_state, index.digest == query.digest
         held, here = self._holdings.compare(run_state.floor.rank)
-        copied = self._outbox.delivered_labels()
+        copied, untold = self._outbox.delivered_labels(), LOWEST
         if agrees:
+            index.log.note_shared(query.digest)
             indexed = [label.id for label in copied if not index.is_news(label)]
             self._indexed = dict([*self._indexed.items(), (query.digest, indexed)][-4:])
             copied = list(filter(index.is_news, copied))
         else:
-            below = [label for label in here if label < run_state.floor.rank]
-            held, here = 0, below + archive.settled_from(run_state.floor.rank)
+            least = run_state.floor.rank
+            if len(archive.ranking) > HELD_NAMED and archive.ranking[-HELD_NAMED - 1] >= least:
+                least = untold = archive.ranking[-HELD_NAMED][:2]
+            held, here = 0, [label for label in here if label < least] + archive.settled_from(least)
             copied += [label for each in here if (label := index.get(each.id))]
         only_me = peerset.pack(peerset.of([me]))
         return Findings(
@@ -353,11 +368,13 @@ class LeaderPoll:
             self._outbox.has_overdue_elites(),
             now() - self._outbox.restoring_since > OVERDUE_S,
             self._outbox.has_lost_elites(),
+            untold,
         )
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:
         self._index.merge(outcome.news)
         if outcome.digest == self._index.digest:
+            self._index.log.note_shared(outcome.digest)
             self._accept(outcome)
         elif not self._is_pulling:
             self._ctx.spawn(self._take_in(outcome))
