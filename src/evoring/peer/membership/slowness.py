@@ -4,8 +4,6 @@ Others cannot tell whose fault a late answer is, but the peer itself sees its lo
 trip take long. Meanwhile it asks others how they fare, since a load that all share is nobody's fault.
 Its word is a flag in its row. It then holds no copies and has no turn as an owner, a hub or the token's holder, unless
 nobody else can, and no list waits for it. It stays a member and a voter, searches on, and must report done.
-
-Being spared may be all that has made it well. So each relapse doubles the time for which it must be well.
 """
 
 import functools
@@ -25,7 +23,7 @@ WELL_LOOKS = 3  # in a row
 TIMES_SLOWER = 4
 ANSWERS = 4
 ASK_S = 60.0  # a starved peer may be long in reading its answers
-PROBATION_S = (15.0, 480.0)
+PROBATION_S = 15.0  # for which it must be well again
 
 
 class AskDelay(Request[float], frozen=True):
@@ -39,8 +37,7 @@ class Slowness:
         self._late_since = math.inf
         self._answers: deque[tuple[float, float]] = deque(maxlen=2 * ANSWERS)  # the round trip, and the other's delay
         self._well_looks = 0
-        self._last_late_at = self._recovered_at = -math.inf
-        self._probation_s = PROBATION_S[0]
+        self._last_late_at = -math.inf
         ctx.rpc.serve(AskDelay, lambda *_: max(self._delays_s(ctx.health.round_trips_s).values()))
 
     def look(self) -> None:
@@ -51,14 +48,11 @@ class Slowness:
         if is_late:
             self._last_late_at = now()
         if members.mine.is_slow:
-            if ctx.me not in members.slow or now() - self._last_late_at > self._probation_s:
-                self._recovered_at = now()
+            if ctx.me not in members.slow or now() - self._last_late_at > PROBATION_S:
                 self._declare(None)
         elif is_late and self._may_be_spared():
             self._late_since = min(self._late_since, now())
             if now() - self._late_since >= LASTS_S and (cause := self._cause()):
-                is_relapse = now() - self._recovered_at < PROBATION_S[1]
-                self._probation_s = min(2 * self._probation_s, PROBATION_S[1]) if is_relapse else PROBATION_S[0]
                 self._declare(cause)
             for peer in members.others(1 if len(self._answers) >= ANSWERS else 2):
                 ctx.rpc.ask(peer, AskDelay(), ASK_S, functools.partial(self._note_answer, now()))

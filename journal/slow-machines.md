@@ -1,0 +1,46 @@
+# Slow machines
+
+## The problem
+
+A dead peer is passed over within seconds. One that was alive but very slow answered just often enough to keep its place, and everything waited for it:
+
+- The three peers whose islands it held slowed down, to keep its copy within P2's 15 s.
+- Every poll waited for it, and its own results were always overdue, so no list was exact.
+- It took its turns with the token, as an owner and as a hub.
+- Its late answers passed for a full link or for lost packets, which lengthened the others' timeouts.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Shorter timeouts, so that it is declared down | Rejected. It refutes each verdict, and on full cores all would declare each other down |
+| Each peer judges the others by their round trips | Rejected by reading. Views would differ, so copies would move back and forth, and nobody sees a crawling disk in a round trip |
+| It says that it is slow, and the others count it as down | Rejected by reading. The finish, a recovery and a majority all need its answers, so each would stall for as long as it was slow |
+| **It says so, stays a live member, and comes last for every job** | Chosen. A place that overlooks the flag is only as slow as before |
+
+The flag is in the peer's row, so all views agree (`peer/membership/slowness.py`). It is set once the loop's lag or the median round trip has been over 0.5 s, or a commit over 1.5 s, for 4 s, and only if that is four times what other peers report.
+
+- **At most a quarter** of the live peers are passed over, so a ring of three passes over none.
+- **It is still the last resort.** The only peer of another zone or machine keeps its copies, and is waited for, so P1 and P9 are as they were.
+- **It never passes itself over.** Otherwise it and a peer with an older view could each drop a copy on the other's word.
+- **It hears each poll and does not answer,** unless a majority needs it. A list then counts it in `unreachable`, as it would a dead peer. A poller that has not heard of the flag sees a live peer that is silent, and calls nothing exact.
+- **Its answers no longer count** towards the others' timeouts.
+
+## Results
+
+Eight real peers on three busy cores, with slept evaluations of 0.2 s. Clients ask the healthy seven. These are the 45 s that begin 10 s after the fault, one run each.
+
+RESULTS
+
+## What went wrong
+
+- The first version waited 3 s for the others' reports. A peer on 3% of a core needed longer to read them, so it never said that it was slow. It now asks one peer at each look, and uses whatever has come.
+- When a delay on all links ended, two peers compared their own last slow calls with the others' first quick reports. The reports of the whole spell now count.
+- Being spared may be all that makes a narrow link seem well, so each relapse at first doubled the 15 s for which a peer must be. That was removed: a mended peer could stay out for minutes, and the ring must be back to normal in 30 s. The link of 256 kbit/s stayed late by its peer's own copies.
+
+## What is left
+
+- Until the flag is set, which takes 5 to 13 s, the ring suffers as before.
+- A submit's search for an earlier result still asks the slow peer, and waits up to 0.7 s for it.
+- A link that carries its own peer's copies but not the others' has the flag go on and off, every 20 to 25 s.
+- A peer that is slow by less than the thresholds, or one of over a quarter, is still waited for.
