@@ -30,7 +30,11 @@ The flag is in the peer's row, so all views agree (`peer/membership/slowness.py`
 
 Eight real peers on three busy cores, with slept evaluations of 0.2 s. Clients ask the healthy seven. These are the 45 s that begin 10 s after the fault, one run each.
 
-RESULTS
+| The slow peer | The slowest healthy peer's rate, before and now | Exact lists | Slowest submit | Flag set after |
+|---|---|---|---|---|
+| 256 kbit/s each way | 71%, 98% | 0 of 83, 152 of 159 | 11.8 s, 2.4 s | 12 s |
+| Runs for 50 ms in each 1.55 s | 31%, 98% | 7 of 89, 173 of 173 | 10.3 s, 1.3 s | 6 s |
+| Syncs of 5 s | 88%, 98% | 116 of 171, 165 of 165 | 1.4 s, 0.5 s | 8 s |
 
 ## What went wrong
 
