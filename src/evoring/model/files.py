@@ -27,11 +27,11 @@ FILE_BYTES = 4 * 1024 * 1024
 STORE = "evoring-snapshots"  # beside a run file
 FUNCTION_FACTORY = "evoring:FunctionProblem"
 # Its defaults: it breeds from a model of a whole island, which must be fresh.
-FUNCTION_ISLANDS = {"population": 96, "founders": 24, "parents": 98, "lookahead": 2}
+FUNCTION_ISLANDS: dict[str, Any] = {"population": 96, "founders": 24, "parents": 98, "lookahead": 2}
 MOST_CELLS_ON_AN_ISLAND = 4096
 
 
-def function_islands(problem: ProblemSettings) -> dict[str, int]:
+def function_islands(problem: ProblemSettings) -> dict[str, Any]:
     """A front needs one island. Niches need a place for each cell, and alone they need no model."""
     has_front = len(problem.objectives) > 1
     if not (has_front or problem.niches):

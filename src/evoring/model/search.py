@@ -147,6 +147,7 @@ class IslandSettings(Section, frozen=True):
     # log10 of the best loss was -4.3 at 1, -2.1 at 4 and 0.3 at 16. At 0 there is no limit, so that quick evaluations
     # never wait for a claim. Set it if `breed` fits a model to its parents. See journal/operators.md.
     lookahead: Whole = 0
+    wide: bool = True  # whether children are also bred from the whole ring's best. See journal/wide-island.md
 
     @property
     def refusal(self) -> str | None:

@@ -325,6 +325,7 @@ class Lifecycle:
         node.evolving = True
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(node.migration.refill())
+        node.pushes.begin()
         for part in (
             node.replicator,
             node.migration,

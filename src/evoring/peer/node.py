@@ -66,6 +66,7 @@ from evoring.peer.search.earlier import EarlierResults
 from evoring.peer.search.failures import Failures
 from evoring.peer.search.lineages import Lineages
 from evoring.peer.search.migration import Migration
+from evoring.peer.search.pushes import Pushes
 from evoring.peer.search.recent import RecentResults
 from evoring.peer.search.records import Records
 from evoring.peer.search.state import State
@@ -224,6 +225,7 @@ class Node:
         def look() -> None:
             self.progress_reporter.note_results()
             self.termination.look()
+            self.pushes.look()
 
         def follow_the_settings() -> None:
             state.islands.configure(ctx.run.islands)
@@ -241,6 +243,17 @@ class Node:
         )
         parts = self.replicator, self.migration, self.failures
         self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.termination.allowance(), look)
+        self.pushes: Pushes = Pushes(
+            ctx,
+            scatter,
+            state.islands,
+            register,
+            self.lookup,
+            self.replicator,
+            self.transfer.uplink.crossing,
+            lambda: self.progress.elapsed_s,
+            lambda: self.breeder.evaluation_s,
+        )
         shares = Shares(
             ctx,
             scatter,

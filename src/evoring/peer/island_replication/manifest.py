@@ -112,6 +112,14 @@ class Waiting(Message, frozen=True):
     has_advanced: bool = False  # its evaluation has reported progress, so it goes first and keeps its budget
 
 
+class Trend(msgspec.Struct, array_like=True, gc=False):
+    """How the wide island has fared; see `search/wide.py`."""
+
+    best: float | None = None  # a merit
+    loss: float = 0.0  # a running median, of the children that are worse than their better parent
+    momentum: float = 1.0
+
+
 class IslandStats(msgspec.Struct, array_like=True, gc=False):
     """How an island has fared, as the search policy judges it."""
 
@@ -119,6 +127,7 @@ class IslandStats(msgspec.Struct, array_like=True, gc=False):
     children: int = 0  # since its restart; on the open island, halved by each new best
     review_at: int = 0
     reviewed_score: float | None = None  # its best at the last review
+    trend: Trend | None = None  # of the wide island, beside the open one
 
 
 class Losses(Message, frozen=True, gc=False):

@@ -30,7 +30,7 @@ from evoring.peer.rpc.health import Health
 from evoring.peer.waiting import AutoResetEvent, Spawn, now, resolve
 
 Reply = TypeVar("Reply")
-Traffic = Literal["deltas", "repair", "archive", "control"]
+Traffic = Literal["deltas", "repair", "archive", "control", "pushes"]
 
 MAX_HANDLERS_WAITING = 4096  # of each kind, so that a flood of one keeps no other out
 HANDLER_BYTES = 8192  # a larger request counts as several, which bounds their memory whatever the number of senders

@@ -8,7 +8,8 @@ relays and twice the patience.
 A broadcast goes down the same tree, so neither its sender nor a relay sends more than a few times sqrt(n) messages.
 Each relay confirms that it has passed the message on. If it does not, another peer of its group is asked, so a dead or
 slow relay delays its group but does not silence it. The last hop is not confirmed: like any message, a broadcast may be
-lost or arrive twice.
+lost or arrive twice. Groups keep to zones, so it crosses to another zone once for each group. Pushes are frequent and
+soon out of date, so each peer hands them to one fixed relay in each group, to which it keeps a connection.
 """
 
 import asyncio
@@ -68,6 +69,12 @@ class Broadcast(Request[bool], frozen=True):
     onward: bytes = b""  # the peers to which the receiver passes it on
 
 
+class Pushed(Broadcast, frozen=True):
+    """Its bytes are counted apart."""
+
+    traffic = "pushes"
+
+
 @dataclass
 class Replies(Generic[Answer]):
     answered: PeerSet
@@ -82,36 +89,49 @@ class ScatterGather:
         self._searches = asyncio.Semaphore(SEARCHES)
         self._subscribers: dict[str, Callable[[Any, int], None]] = {}
         ctx.rpc.serve(Relay, self._relay)
+        self._filters: dict[str, Callable[[int], bool]] = {}
         ctx.rpc.serve(Broadcast, self._on_broadcast)
+        ctx.rpc.serve(Pushed, self._on_broadcast)
 
-    def subscribe(self, kind: type[Asked], handler: Callable[[Asked, int], None]) -> None:
-        """Use this in place of `Rpc.serve` for a request that may be broadcast. The handler gets the first sender."""
+    def subscribe(
+        self, kind: type[Asked], handler: Callable[[Asked, int], None], is_for: Callable[[int], bool] = lambda _: True
+    ) -> None:
+        """Use this in place of `Rpc.serve` for a request that may be broadcast. The handler gets the first sender.
+
+        This peer sends and relays it only to those that it `is_for`.
+        """
+        self._filters[kind.__name__] = is_for
         self._subscribers[kind.__name__] = handler
         self._ctx.rpc.serve(kind, handler)
 
     def broadcast(self, request: Request[None]) -> None:
         """Tells every other live peer, and returns at once."""
-        ctx = self._ctx
-        others = [peer for peer in ctx.members.alive() if peer != ctx.me]
-        assert type(request).__name__ in self._subscribers
+        ctx, name = self._ctx, type(request).__name__
+        others = [peer for peer in filter(self._filters[name], ctx.members.alive()) if peer != ctx.me]
         if len(others) <= DIRECT_PEERS:
             ctx.rpc.tell(others, request)
             return
-        encoded = raw(request)
-        for group in _groups(others):
-            message = Broadcast(ctx.me, type(request).__name__, encoded, peerset.pack(peerset.of(group)))
+        encoded, kind = raw(request), Pushed if request.traffic == Pushed.traffic else Broadcast
+        for group in _groups(sorted(others, key=ctx.config.zone_of)):
+            message = kind(ctx.me, name, encoded, peerset.pack(peerset.of(group)))
             ctx.spawn(self._hand_to_a_relay(message, group))
 
     async def _hand_to_a_relay(self, message: Broadcast, group: list[int]) -> None:
         rpc, health = self._ctx.rpc, self._ctx.health
         relays = self._relays(group, RELAYS_TRIED_IF_CROWDED if health.is_crowded else RELAYS_TRIED)
+        if (
+            isinstance(message, Pushed)
+            and (usual := group[self._ctx.me % len(group)]) not in self._ctx.members.suspects
+        ):
+            relays = iter([usual])
         calls = (rpc.call(relay, message, WAVES_S[-1]) for relay in relays)
         await first_successes(calls, 1, RELAY_S, lambda: 2 * health.slack_s)
 
     def _on_broadcast(self, message: Broadcast, sender: int) -> bool:
         rpc = self._ctx.rpc
         if message.onward:
-            rpc.tell(peerset.unpack(message.onward), Broadcast(message.origin, message.kind, message.request))
+            onward = filter(self._filters[message.kind], peerset.unpack(message.onward))
+            rpc.tell(onward, type(message)(message.origin, message.kind, message.request))
         self._subscribers[message.kind](request_decoder(rpc.kinds[message.kind])(message.request), message.origin)
         return True
 

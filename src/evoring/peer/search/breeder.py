@@ -67,7 +67,7 @@ class Breeder:
         self._claimant = Claimant(
             ctx, self._on_verdicts, lambda: len(self._evaluating) < self.slots, lambda: state.evaluations
         )
-        self._pace = pace = Pace(ctx, state.islands, self.slots)
+        self._pace = pace = Pace(ctx, state.islands, self.slots, lambda: self._claimant.wait_s)
         self._repeats = repeats = Repeats(ctx, state.islands, migration, wake)
         self._suspects = Suspects(ctx, state, replicator, failures, self._claimant)
         self._breeding = Breeding(ctx, state, pace, repeats, failures)

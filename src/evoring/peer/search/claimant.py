@@ -26,6 +26,7 @@ ANSWERS_PER_REFUSAL = 2
 ANSWERS_PER_TIMEOUT = 20
 ANSWERS_PER_LOSS = 200
 LOSS_LASTS_S = 20.0
+WAITS_AVERAGED = 16
 START_S = 5.0  # when a ring starts, a claim that is not answered has met an owner that is still loading
 
 
@@ -38,6 +39,7 @@ class Claimant:
         evaluations: Callable[[], int],
     ) -> None:
         """`on_verdicts(granted, refused)` is called in a later turn of the loop, for any part of a batch."""
+        self.wait_s = 0.0  # for a verdict, on average
         self._ctx = ctx
         self._on_verdicts = on_verdicts
         self._is_idle = is_idle
@@ -127,7 +129,7 @@ class Claimant:
 
     def _conclude(self, number: int, ids: list[bytes], refused: Refused) -> None:
         if self._is_open(number, ids):
-            del self._asked[number, ids[0]]
+            self.wait_s += (now() - self._asked.pop((number, ids[0]))[1] - self.wait_s) / WAITS_AVERAGED
             self._on_verdicts([id for id in ids if id not in refused] if refused else ids, refused)
 
     async def _ask_around(self, number: int, ids: list[bytes], silent: int | None, unheard: set[int]) -> None:

@@ -10,8 +10,13 @@ slow to catch up. They get more of the children the longer the open island has s
 Peers with adjacent ids form groups of 8 to 16 cores. A third of these are open, and together follow the ring's best
 line. Each of the others is sheltered: a small ring whose leaders go out, and which takes in none from the open ones.
 
-Whatever leaves a sheltered island or fails to enter it is offered to the open one. So a result is either on an island
-or outdone by a whole population. An id is on one island at most, so a migrant that arrives twice is held once.
+While the ring's best score rises, most children are bred from the wide island instead (`wide.py`), and their results
+enter the open island. Its line would crowd out all others there. So the second island is then the *local* one: it does
+for the sheltered islands and the groups all that is said of the open one above, and takes in no result of that line.
+
+Whatever leaves an island or fails to enter it is offered to the local one, and then to the open one. So a result is
+either on an island or outdone by a whole population. An id is on one island at most, so a migrant that arrives twice
+is held once.
 
 A member is only for breeding, unless it is *listable*: this state made it, or the ring has listed it. Any other may
 have left its finder before its repeat, and only the finder learns that it was a fluke (see `records`).
@@ -31,8 +36,12 @@ from evoring.model.search import FOUNDERS, IslandSettings
 from evoring.peer.island_replication.manifest import EMPTY_SLOT, IslandStats
 from evoring.peer.orders import Parents
 from evoring.peer.search.merit import INFEASIBLE, merit_of
+from evoring.peer.search.wide import WideIsland
 
 OPEN = 0
+WIDE = -1  # as the island of a child
+WIDE_BYTES = 100_000  # of a result. With larger ones there is no wide island
+OPEN_SHARE = 0.1  # of the children that are not of the wide island, if another is the local one
 STALL_PER_PARENT = 10  # children
 STALLED = 200  # children, after which the sheltered islands get half of their full share
 SHELTERED_SHARE = 0.75
@@ -74,6 +83,8 @@ class Islands:
         self.awaits_a_repeat: Callable[[bytes], bool] = lambda id: False  # `records` then notes it once it has passed
         self.success_share: float | None = None  # of recent children: those that beat their better parent
         self.every_result_counts = False  # for the next child, as `bulletin.py` judges
+        self.wide: WideIsland | None = None
+        self._has_large_results = False
         self._sign = sign
         self._rng = rng
         self._least_best = -math.inf
@@ -88,6 +99,9 @@ class Islands:
         """Each island keeps the best that fit, and the open one gets the members of those that are no more."""
         self._settings = settings
         self._founders = min(settings.founders or FOUNDERS, settings.population)
+        is_wide = settings.wide and settings.parents == 2 and not self._has_large_results
+        self.wide = (self.wide or WideIsland()) if is_wide else None
+        self.local = OPEN + (is_wide and settings.count > 1)
         if (settings.count, settings.population) == (self.count, self.population):
             return
         before = [(self._islands[island].stats, self.members(island)) for island in range(self.count)]
@@ -112,7 +126,7 @@ class Islands:
         return set(filter(self._lineages.__contains__, ids))
 
     def size(self, island: int) -> int:
-        return len(self._islands[island].ranking)
+        return len(self._islands[max(island, OPEN)].ranking)
 
     def members(self, island: int) -> list[Record]:
         """Best first."""
@@ -124,8 +138,14 @@ class Islands:
 
     @property
     def best_score(self) -> float:
-        """Of the open island."""
-        return self._islands[OPEN].best_score
+        """Of the local island."""
+        return self._islands[self.local].best_score
+
+    @property
+    def wide_share(self) -> float:
+        """Of the next children. Islands that start full are filled first."""
+        is_filling = self.is_starting and self._founders == self.population
+        return self.wide.share if self.wide and not is_filling else 0.0
 
     @property
     def violating_merit(self) -> float:
@@ -134,7 +154,8 @@ class Islands:
 
     @property
     def island_stats(self) -> tuple[IslandStats, ...]:
-        return tuple([replace(each.stats) for each in self._islands])
+        first, *others = [replace(each.stats, trend=None) for each in self._islands]
+        return replace(first, trend=self.wide and replace(self.wide.trend)), *others
 
     def resume(self, island: int, stats: IslandStats, members: list[Record]) -> None:
         """Takes in a saved island. Only an empty one can become it; otherwise the members are migrants."""
@@ -146,11 +167,15 @@ class Islands:
         self._islands[OPEN].stats.size = self.population
         for record in members:
             self.add(island, record)
-        each.stats.children = stats.children
+        each.stats.children, each.stats.trend = stats.children, None
+        if self.wide and stats.trend:
+            self.wide.trend = replace(stats.trend)
 
     def lacks_founders(self, island: int) -> bool:
-        each = self._islands[island]
-        return len(each.ranking) < (each.stats.size if island else self._founders)
+        """What the wide island has heard of will do for the open one."""
+        if island <= OPEN and self.wide and len(self.wide.entries) >= self._founders < self.population:
+            return False
+        return self.size(island) < (self._islands[island].stats.size if island > self.local else self._founders)
 
     def in_turn(self) -> Sequence[int]:
         """The islands that may get the next children. Those that start full are for breadth: all are filled first."""
@@ -159,23 +184,29 @@ class Islands:
             if lacking := list(filter(self.lacks_founders, first)):
                 return lacking
             self.is_starting = False
-        return range(self.count)
+        return range(WIDE if self.wide else OPEN, self.count)
 
     def next_islands(self, children: int) -> list[int]:
         """One for each child. Islands that start full take equal turns."""
-        islands, random, count = self.in_turn(), self._rng.random, self.count
+        islands, random, count, local = self.in_turn(), self._rng.random, self.count, self.local
         if self.is_starting:
             return self._rng.choices(islands, k=children)
+        wide = [WIDE for _ in range(children) if random() < share] if (share := self.wide_share) else []
+        children -= len(wide)
         if self._founders == self.population or count == 1:
             self._turn += children
-            return [turn % count for turn in range(self._turn - children, self._turn)]
-        stall = self._islands[OPEN].stats.children
-        share = SHELTERED_SHARE * stall / (stall + STALLED)
-        return [1 + int(random() * (count - 1)) if random() < share else OPEN for _ in range(children)]
+            return wide + [turn % count for turn in range(self._turn - children, self._turn)]
+        stall, sheltered = self._islands[local].stats.children, range(local + 1, count)
+        share = SHELTERED_SHARE * stall / (stall + STALLED) if sheltered else 0.0
+        own = [sheltered[int(random() * len(sheltered))] if random() < share else local for _ in range(children)]
+        return wide + ([OPEN if random() < OPEN_SHARE else each for each in own] if local else own)
 
     def parents(self, island: int, children: int) -> list[Parents]:
         """For each child two tournament winners, the better first; then as many of the best as the settings ask for."""
-        each, members = self._islands[island], self._members
+        if island == WIDE and self.wide and (entries := self.wide.entries):
+            ranks = zip(self._winners(len(entries), children), self._winners(len(entries), children), strict=True)
+            return [(entries[min(each) - 1].record, entries[max(each) - 1].record) for each in ranks]
+        each, members = self._islands[max(island, OPEN)], self._members
         ranking = each.ranking
         winners = zip(
             self._winners(self._breeds_from(each), children), self._winners(len(ranking), children), strict=True
@@ -210,7 +241,8 @@ class Islands:
         to_enter = [
             min(bar, max(saved, self._own_scores[0])) for bar, saved in zip(self.bars(), saved_bars, strict=True)
         ]
-        by_island = {island: min(to_enter[island % self.count], to_enter[OPEN], floor) for island in set(islands)}
+        chains = {at: (OPEN, self.local, at % self.count) if at > OPEN else (OPEN,) for at in set(islands)}
+        by_island = {island: min(floor, *map(to_enter.__getitem__, chain)) for island, chain in chains.items()}
         to_lead = [self._best_scores.get(lineage, self._least_best) for lineage in self._lineages_of(parents)]  # type: ignore[arg-type]
         bars = zip(map(by_island.__getitem__, islands), to_lead, strict=True)
         return [one if one < other else other for one, other in bars]
@@ -220,16 +252,21 @@ class Islands:
     ) -> None:
         """Of several children, in columns. All that are not in `kept`, by their place, are losers."""
         sign = self._sign
-        if beats := [(each - pair[0].fitness) * sign > 0 for each, pair in zip(fitness, parents, strict=True) if pair]:
+        gains = [(each - pair[0].fitness) * sign for each, pair in zip(fitness, parents, strict=True) if pair]
+        if beats := [each > 0 for each in gains]:
             self._children += len(beats)
             older = max(self._children - len(beats), 0) / self._children
             older = older if self._children <= SUCCESS_WINDOW else (1 - 1 / SUCCESS_WINDOW) ** len(beats)
             self.success_share = older * (self.success_share or 0.0) + (1 - older) * sum(beats) / len(beats)
-        if any(islands):
+        if self.wide:
+            self.wide.note_children(gains[:SUCCESS_WINDOW])
+        if max(islands) > (local := self.local):
             # A child whose island has been restarted since must not take the new lineage's place.
             all_islands, count = self._islands, self.count
             islands = [
-                at if at and at < count and (lineage is None or lineage in all_islands[at].lineages) else OPEN
+                at
+                if at <= local or (at < count and (lineage is None or lineage in all_islands[at].lineages))
+                else local
                 for at, lineage in zip(islands, self._lineages_of(parents), strict=True)
             ]
         self._results += len(islands)
@@ -241,7 +278,8 @@ class Islands:
         for place, record in kept.items():
             if record.fitness * sign > self._best_scores.get(lineage := record.lineage, -math.inf):
                 self.note_best(record, lineage)
-            if self.add(islands[place], record, lineage):
+            self.hear_of(record, is_known=False)
+            if self.add(max(islands[place], OPEN), record, lineage):
                 heapq.heappushpop(self._own_scores, merit_of(record, sign))
                 self.listable.add(record.ref)
         for island, children in attempts.items():
@@ -252,25 +290,35 @@ class Islands:
 
     def note_attempts(self, island: int, children: int = 1) -> None:
         """So many were spent on it, or bred in vain."""
-        each = self._islands[island % self.count]
+        each = self._islands[island := max(island, OPEN) % self.count]
         each.stats.children += children
-        if each is not self._islands[OPEN] and each.stats.children >= each.stats.review_at:
-            self._review(island % self.count)
+        if island > self.local and each.stats.children >= each.stats.review_at:
+            self._review(island)
+
+    def hear_of(self, record: Record, is_known: bool = True) -> None:
+        """Offers it to the wide island. `is_known` says that the other peers need no push."""
+        if self.wide and (len(record.body) > WIDE_BYTES or record.bundle):
+            self._has_large_results = True
+            self.configure(self._settings)
+        elif self.wide:
+            self.wide.add(record, merit_of(record, self._sign), is_known)
 
     def add(self, island: int, record: Record, lineage: str | None = None) -> bool:
         """Its lineage may be given, which saves decoding it."""
         if record.id in self._lineages:
             return False
-        each, score = self._islands[island], self._merit(record)
+        self.hear_of(record)
+        each, score, next_island = self._islands[island], self._merit(record), min(island - 1, self.local)
         ranking, displaced = each.ranking, None
-        if not island and ranking and score > ranking[-1][0]:
-            each.stats.children //= 2
+        if island <= self.local:
+            each.stats.size = self.population
+            each.stats.children //= 2 if ranking and score > ranking[-1][0] else 1
         if len(ranking) < each.stats.size:
             slot = island * self.population + len(ranking)
         elif score >= ranking[0][0]:  # a tie enters, so that a population can drift across a plateau
             displaced = self._remove(slot := ranking.pop(0)[1])
         else:
-            return island != OPEN and self.add(OPEN, record, lineage)
+            return island != OPEN and self.add(next_island, record, lineage)
         self._lineages[record.id] = lineage = record.lineage if lineage is None else lineage
         if len(self._recent_lineages) > RECENT_POPULATIONS * len(self.slots):
             self._recent_lineages = dict(self._lineages)
@@ -282,7 +330,7 @@ class Islands:
         if island:
             each.lineages.add(lineage)
             if displaced:
-                self.add(OPEN, *displaced)
+                self.add(next_island, *displaced)
         return True
 
     def inherit(self, island: int | None, record: Record, is_listable: bool = True) -> None:
@@ -309,12 +357,14 @@ class Islands:
                 for member, lineage in members:
                     if member != record:
                         self.add(island, member, lineage)
+        if self.wide:
+            self.wide.drop(record)
         if self.bests.get(record.lineage) == record:
             del self.bests[record.lineage], self._best_scores[record.lineage]
 
     def sheltered_group(self, peer: int, cores: int, members: int) -> range | None:
         """The ids that this peer draws from, unless its group is open. A long stall adds the neighbouring groups."""
-        size, reach = math.ceil(GROUP_CORES / cores), self._islands[OPEN].stats.children >= MIX_AFTER
+        size, reach = math.ceil(GROUP_CORES / cores), self._islands[self.local].stats.children >= MIX_AFTER
         if members <= OPEN_GROUPS * size or (group := peer // size) % IN_EVERY < OPEN_GROUPS:
             return None
         return range((group - reach) * size, (group + 1 + reach) * size)
@@ -357,11 +407,11 @@ class Islands:
         size = min(self.population, int(self._founders / (1 - self._rng.random())))
         self._islands[island] = Island(IslandStats(size))
         for _, slot in reversed(each.ranking):
-            self.add(OPEN, *self._remove(slot))
+            self.add(self.local, *self._remove(slot))
 
     def _breeds_from(self, island: Island) -> int:
         """Among how many of its best members the first tournament is held."""
-        if island is not self._islands[OPEN]:
+        if island not in self._islands[: self.local + 1]:
             return len(island.ranking)
         return min(len(island.ranking), self._founders + island.stats.children // STALL_PER_PARENT)
 

@@ -26,7 +26,7 @@ from evoring.peer.replication.crossing import LARGE_BYTES
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.search.better import BetterResults
 from evoring.peer.search.islands import OPEN
-from evoring.peer.search.merit import INFEASIBLE, merit_of
+from evoring.peer.search.merit import merit_of
 from evoring.peer.search.pooled import PooledIslands
 from evoring.peer.search.state import State
 from evoring.peer.search.window import MOST_ENTRIES, Window
@@ -55,6 +55,7 @@ class Draw(Request[list[Record]], frozen=True):
     is_sheltered: bool
     count: int
     above: float = -math.inf  # a score
+    is_local: bool = False  # then the local island answers, since the store is full of the wide island's results
 
 
 class Migration:
@@ -237,22 +238,22 @@ class Migration:
     def _group(self) -> range | None:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
-    def take_in(self, record: Record, is_listed: bool = False) -> None:
+    def take_in(self, record: Record, is_listed: bool = False, is_local: bool = False) -> None:
         """On a congested link to the other zones, a migrant would hold up the copy of this peer's own results (P9)."""
         if self._writer.crossing.is_congested and not record.bundle:
             return
         if len(record.body) >= LARGE_BYTES and len(self._ctx.config.zones) > 1:
             self._ctx.spawn(self._add_when_admitted(record, is_listed))
         else:
-            self._add(record, is_listed)
+            self._add(record, is_listed, is_local)
 
     async def _add_when_admitted(self, record: Record, is_listed: bool) -> None:
         if await self._writer.crossing.admits_a_migrant():
             self._add(record, is_listed)
 
-    def _add(self, record: Record, is_listed: bool) -> None:
+    def _add(self, record: Record, is_listed: bool, is_local: bool = False) -> None:
         if self.takes_migrants and record.id not in self.imported and not record.is_repeat:
-            self._state.add_migrant(record, is_listed or self._index.has(self._outbox.rank(record)))
+            self._state.add_migrant(record, is_listed or self._index.has(self._outbox.rank(record)), is_local)
 
     async def _fill_from(self, group: range | None) -> None:
         islands = self._state.islands
@@ -264,7 +265,7 @@ class Migration:
         islands = self._state.islands
         count = DRAW_ELITES if isinstance(islands, PooledIslands) else 1
         for peer in self._ctx.members.others(1, group := self._group):
-            await self._draw(peer, request := Draw(bool(group), count, islands.best_score))
+            await self._draw(peer, request := Draw(bool(group), count, islands.best_score, islands.local != OPEN))
             if islands.best_score > request.above:
                 islands.draw_again_soon()
         self._drawing = False
@@ -272,7 +273,7 @@ class Migration:
     async def _draw(self, peer: int, request: Draw) -> None:
         for record in await self._ctx.rpc.call(peer, request, transfer_timeout_s(DRAW_BYTES)) or ():
             if record.is_intact():
-                self.take_in(record)
+                self.take_in(record, is_local=request.is_local)
 
     async def _on_draw(self, request: Draw, sender: int) -> list[Record]:
         islands = self._state.islands
@@ -280,8 +281,10 @@ class Migration:
             return []  # a reply needs no credit, and would hold up the copies (P9)
         if isinstance(islands, PooledIslands) and (elites := islands.elites()):
             return _that_fit(self._ctx.rng.sample(elites, min(request.count, len(elites))))
-        if request.is_sheltered or (-math.inf < islands.best_score < INFEASIBLE and not self._archive.top(1)):
-            members = islands.members(OPEN)[: request.count] if self._group or not request.is_sheltered else []
+        has_nothing_feasible = -math.inf < islands.violating_merit and not self._archive.top(1)
+        if request.is_sheltered or request.is_local or has_nothing_feasible:
+            island = islands.local if request.is_local else OPEN
+            members = islands.members(island)[: request.count] if self._group or not request.is_sheltered else []
             return _that_fit([each for each in members if merit_of(each, self._ctx.sign) > request.above])
         ids = [label.id for label in self._archive.top(request.count) if label.score > request.above]
         return await self._archive.get(self._archive.first_that_fit(ids, DRAW_BYTES)) if ids else []

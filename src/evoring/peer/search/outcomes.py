@@ -12,6 +12,7 @@ from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed, Parents
 from evoring.peer.search.child import Child
 from evoring.peer.search.evaluations import Evaluations
 from evoring.peer.search.failures import Failures
+from evoring.peer.search.islands import WIDE
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.pace import Pace
 from evoring.peer.search.passing_on import HAND_OVER_S, PassingOn
@@ -105,8 +106,8 @@ class Outcomes:
                 self._pace.note_evaluations(kind, [s for s, p in zip(seconds, parents, strict=True) if bool(p) == kind])
         self._failures.note_successes(ids)
         self._repeats.note_new(at_random=False)  # they may have children that nobody has tried
-        self._state.islands.add_results([child.island for child in children], parents, fitness, kept)
-        self._migration.now_and_then(len(children))
+        self._state.islands.add_results(islands := [child.island for child in children], parents, fitness, kept)
+        self._migration.now_and_then(len(islands) - islands.count(WIDE))
 
     def on_failure(self, failure: Failed) -> None:
         state, failures, child = self._state, self._failures, None

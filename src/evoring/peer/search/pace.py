@@ -2,6 +2,9 @@
 
 A child that is bred far ahead has stale parents, and one that is bred too late leaves an evaluator idle. A large order
 costs the peer less for each child, but only one worker can take it.
+
+The wide island's parents are out of date within one evaluation, so its children are bred just in time. The other
+islands gain variety from a queue, which is also cheaper. So the queue returns as the wide island's share falls.
 """
 
 import math
@@ -23,11 +26,15 @@ STALE_SHARE = 0.25  # of an island, that may be replaced while a quick child is 
 ORDER_S = 0.02
 SHARED_S = 0.003
 ORDERS_AHEAD = 3  # for each evaluator, if the children suffice
+HAND_OVER_S = 0.0005  # from an evaluator's end of one child until it has the next, but for breeding and the claim
+HAND_OVER_PER_SLOT_S = 25e-6
+IDLE_SLOTS = 0.05  # that may wait for fresh children, on average
 LEAST_S = 1e-4  # that a job counts as taking
 
 
 class Pace:
-    def __init__(self, ctx: Context, islands: Islands, slots: int) -> None:
+    def __init__(self, ctx: Context, islands: Islands, slots: int, claim_s: Callable[[], float]) -> None:
+        self._claim_s = claim_s
         self.slots = slots
         self.structure_bytes = 1  # the largest so far
         self.samples_ahead: Callable[[], int] = int  # as in `Sampler.ahead`
@@ -67,11 +74,18 @@ class Pace:
         if cost_s >= SLOW_S and (self._ctx.health.is_swamped or self._islands.every_result_counts):
             return slots
         jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS))
+        if cost_s >= ORDER_S and jobs > (fresh := self._fresh(cost_s)):
+            jobs = fresh + int((jobs - fresh) * (1 - self._islands.wide_share) ** 4)
         jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
         most = 8 * slots + len(self._islands.slots) // 4
         if jobs > most and cost_s < ORDER_S:
             most = max(most, int(STALE_SHARE * self._islands.turnover()))
         return min(jobs, most, max(MAX_AHEAD_BYTES // self.structure_bytes, 2 * slots))
+
+    def _fresh(self, cost_s: float) -> int:
+        """The fewest that keep the evaluators busy. By Little's law, so many are between two evaluations."""
+        between = self.slots * (self._claim_s() + HAND_OVER_S + self.slots * HAND_OVER_PER_SLOT_S) / cost_s
+        return self.slots + (0 if between < IDLE_SLOTS else 1 + math.ceil(AHEAD_BATCHES * between))
 
     def most_breeding(self, has_parents: bool) -> int:
         return math.ceil(self.slots * max(1.0, BREEDING_AHEAD_S / self._breeding_s[has_parents]))

@@ -37,7 +37,7 @@ class PooledIslands(Islands):
         super().__init__(settings, problem.sign, rng)
 
     def configure(self, settings: IslandSettings) -> None:
-        super().configure(replace(settings, count=1, tournament=1))
+        super().configure(replace(settings, count=1, tournament=1, wide=False))
 
     def add(self, island: int, record: Record, lineage: str | None = None) -> bool:
         if not super().add(OPEN, record, lineage):

@@ -34,7 +34,7 @@ from evoring.peer.orders import Failed, Parents, Spooled
 from evoring.peer.search.aside import Aside
 from evoring.peer.search.child import Child
 from evoring.peer.search.idset import IdSet
-from evoring.peer.search.islands import OPEN
+from evoring.peer.search.islands import OPEN, WIDE
 from evoring.peer.search.pooled import islands_for
 from evoring.peer.search.retries import Retries
 from evoring.peer.search.sessions import Sessions
@@ -84,7 +84,7 @@ class State:
         self._sessions = Sessions(ctx.session)
         self._vector = VersionVector(Session(ctx.session, 0, 0, 0))
         self._began = ctx.began
-        self._step = 0
+        self._step = self._last_saved = 0
         # Sessions keep their job numbers apart: the spool and the evaluator outlive them, and know a job by no more.
         self._next_number = self._job_offset = (ctx.rng.getrandbits(15) + 1) << JOB_BITS
 
@@ -131,10 +131,11 @@ class State:
         self.infeasible += infeasible
         self.pruned += pruned
 
-    def add_migrant(self, record: Record, is_listed: bool = False) -> None:
+    def add_migrant(self, record: Record, is_listed: bool = False, is_local: bool = False) -> None:
         if is_listed:
             self.islands.listable.add(record.ref)
-        if self.islands.add_migrant(record) and (bundle := record.bundle):
+        has_entered = self.islands.add(self.islands.local, record) if is_local else self.islands.add_migrant(record)
+        if has_entered and (bundle := record.bundle):
             self.borrowed.add(bundle.name)
             self._ctx.bundles.in_use.set()
 
@@ -241,7 +242,8 @@ class State:
         to_retry = self.to_retry.records()
         aside = {each.record.ref: each.record for each in self.set_aside}
         other_refs = {ref: record for ref, record in (outbox | bests | to_retry | aside).items() if ref not in members}
-        children = sorted(self.children.values(), key=lambda child: child.job or math.inf)
+        settled = min([each.number for each in self.children.values()], default=self._next_number + 1)
+        children = sorted(self._children_to_save(), key=lambda child: child.job or math.inf)
         waiting = tuple([child.waiting for child in children])
         parents = {
             ref: record
@@ -292,10 +294,19 @@ class State:
             unrepeated=tuple([tuple([record.ref for record in each]) for each in unrepeated]),
             unlistable=tuple([place for place, ref in enumerate(places) if ref not in listable]),
         )
-        settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
             Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled, self.islands.bars()
         )
+
+    def _children_to_save(self) -> list[Child]:
+        """A child of the wide island has other peers' results as parents, and most end before the next commit.
+
+        So it is saved only once it has outlasted one, or is put off.
+        """
+        before, self._last_saved, put_off = self._last_saved, self._next_number, set(self.inherited)
+        return [
+            each for each in self.children.values() if each.island != WIDE or each.number <= before or each in put_off
+        ]
 
     def merge(self, snapshot: SavedState) -> None:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""

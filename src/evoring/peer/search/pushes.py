@@ -1,0 +1,109 @@
+"""Keeps the replicas of the wide island alike, within a budget of bytes. See journal/wide-island.md.
+
+A peer *pushes* a good result to all others at once. Each keeps an account of *credit*, which grows at the budget's
+rate and is charged for every push, whoever sent it. So all accounts are about equal, and they need no messages of their
+own. The lower the credit, the better a result must rank to be pushed, so the budget goes to the ring's best.
+
+A push may be lost, and nothing waits for one. Every peer soon gets the ring's listed best anyway, which mends a
+replica after a loss, a restart or a partition. Copies come first (P2, P9): a link that is short of room gets no push.
+"""
+
+import math
+from collections.abc import Callable
+
+from evoring.model.record import Record
+from evoring.peer.archive.lookup import Lookup
+from evoring.peer.consensus.register import Register
+from evoring.peer.context import Context
+from evoring.peer.island_replication.manifest import Trend
+from evoring.peer.island_replication.replicator import Replicator
+from evoring.peer.replication.crossing import Crossing
+from evoring.peer.rpc.calls import Request
+from evoring.peer.rpc.scatter_gather import ScatterGather
+from evoring.peer.search.islands import Islands
+from evoring.peer.search.merit import INFEASIBLE
+from evoring.peer.search.wide import SIZE, WideIsland
+from evoring.peer.waiting import now
+
+PUSHES_PER_S = 28  # that each peer hears, and on average sends
+BYTES_PER_S = 36_000  # likewise
+ENVELOPE_BYTES = 150
+BURST_S = 2.0
+YOUNGEST_EVALUATIONS = 4  # the age of a run as it begins
+LISTED_WITHIN_S, LISTED_WITHIN_EVALUATIONS = 60.0, 10
+
+
+class Push(Request[None], frozen=True):
+    traffic = "pushes"
+    record: Record
+
+
+class Pushes:
+    def __init__(
+        self,
+        ctx: Context,
+        scatter: ScatterGather,
+        islands: Islands,
+        register: Register,
+        lookup: Lookup,
+        replicator: Replicator,
+        crossing: Crossing,
+        elapsed_s: Callable[[], float],
+        evaluation_s: Callable[[], float],
+    ) -> None:
+        self._ctx, self._scatter, self._islands, self._register = ctx, scatter, islands, register
+        self._lookup, self._replicator, self._crossing = lookup, replicator, crossing
+        self._elapsed_s, self._evaluation_s = elapsed_s, evaluation_s
+        self._credit, self._counted_at = 1.0, now()
+        self._listed: Record | None = None
+        self._unlisted: tuple[Record | None, float] = None, math.inf  # the replica's best, and since when
+        scatter.subscribe(Push, self._on_push, self._has_room_for)
+
+    def begin(self) -> None:
+        """A peer that is new to a run has not seen its gains, and must not take its own first results for them."""
+        if (wide := self._islands.wide) and not wide.trend.loss and (best := self._register.run_state.best):
+            wide.trend = Trend(best.score, momentum=0.0)
+        self._counted_at = now()
+        self.look()
+
+    def look(self) -> None:
+        """Call after new results."""
+        if (wide := self._islands.wide) is None:
+            return
+        if (listed := self._lookup.best_record) and listed is not self._listed:
+            self._listed = listed
+            self._islands.hear_of(listed)
+        self._pass_time(wide)
+        self._drop_a_fluke(wide)
+        health = self._ctx.health
+        is_short = self._replicator.lacks_room or health.has_a_full_link or health.is_overloaded
+        if not is_short and (record := wide.take_news(self._credit)):
+            self._credit -= 1
+            self._scatter.broadcast(Push(record))
+
+    def _on_push(self, push: Push, sender: int) -> None:
+        if (wide := self._islands.wide) and push.record.is_intact():
+            self._pass_time(wide)
+            self._credit = max(self._credit - 1, -2.0 * SIZE)
+            self._islands.hear_of(push.record)
+
+    def _has_room_for(self, peer: int) -> bool:
+        ctx = self._ctx
+        return not (ctx.health.has_poor_link(peer) or (self._crossing.is_doubtful and ctx.is_remote(peer)))
+
+    def _pass_time(self, wide: WideIsland) -> None:
+        passed_s, self._counted_at = now() - self._counted_at, now()
+        size_bytes = len(wide.entries[0].record.body) if wide.entries else 0
+        per_s = min(PUSHES_PER_S, BYTES_PER_S / (size_bytes + ENVELOPE_BYTES))
+        self._credit = min(self._credit + passed_s * per_s * wide.share, SIZE, max(1.0, BURST_S * per_s))
+        age_s = max(self._elapsed_s() - passed_s, 0.0) + YOUNGEST_EVALUATIONS * self._evaluation_s()
+        wide.grow_older(1 + passed_s / age_s)
+
+    def _drop_a_fluke(self, wide: WideIsland) -> None:
+        """Only its finder hears that a record has failed its repeat. The others see that it is never listed."""
+        is_unlisted = wide.best_merit > max(self._register.run_state.best_rank[0], INFEASIBLE)
+        best = wide.entries[0].record if is_unlisted and self._ctx.members.margin >= 0 else None
+        if best is not self._unlisted[0]:
+            self._unlisted = best, now()
+        elif best and now() - self._unlisted[1] > LISTED_WITHIN_S + LISTED_WITHIN_EVALUATIONS * self._evaluation_s():
+            wide.drop(best)
