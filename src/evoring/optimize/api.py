@@ -38,7 +38,7 @@ Function = Callable[[Structure], float | Sequence[float] | Result]
 Port = Annotated[int, msgspec.Meta(ge=0, le=MOST_PORT)]
 
 FACTORY = "evoring.optimize.calling:CallersProblem"
-ISLANDS = IslandSettings(**FUNCTION_ISLANDS | {"lookahead": 1})
+ISLANDS = msgspec.structs.replace(IslandSettings(**FUNCTION_ISLANDS), lookahead=1)
 
 
 class Options(TypedDict, total=False):
@@ -266,7 +266,7 @@ def _search(direction: Literal["minimize", "maximize"], options: Options) -> Sea
     problem = convert({"factory": FACTORY, "direction": direction, **given}, ProblemSettings, direction)
     return Search(
         problem=problem,
-        islands=IslandSettings(**function_islands(problem) | {"lookahead": ISLANDS.lookahead}),
+        islands=msgspec.structs.replace(IslandSettings(**function_islands(problem)), lookahead=ISLANDS.lookahead),
         stop=rules,
     )
 
