@@ -49,7 +49,7 @@ class Claimant:
         self._asked: dict[tuple[int, bytes], tuple[list[bytes], float]] = {}  # by number and first id, oldest first
         self._answers_due = ANSWERS_PER_REFUSAL
         self._began = now()
-        self._loss_seen_at = -math.inf
+        self._loss_seen_at, self._first_verdict_at = -math.inf, math.inf
         ctx.rpc.serve(Refusals, self._on_refusals)
 
     def claim(self, number: int, ids: Sequence[bytes], can_wait: bool) -> None:
@@ -129,7 +129,10 @@ class Claimant:
 
     def _conclude(self, number: int, ids: list[bytes], refused: Refused) -> None:
         if self._is_open(number, ids):
-            self.wait_s += (now() - self._asked.pop((number, ids[0]))[1] - self.wait_s) / WAITS_AVERAGED
+            _, asked_at = self._asked.pop((number, ids[0]))
+            self._first_verdict_at = min(self._first_verdict_at, now())
+            if asked_at >= self._first_verdict_at:  # the earlier ones may have waited for the ring to start
+                self.wait_s += (now() - asked_at - self.wait_s) / WAITS_AVERAGED
             self._on_verdicts([id for id in ids if id not in refused] if refused else ids, refused)
 
     async def _ask_around(self, number: int, ids: list[bytes], silent: int | None, unheard: set[int]) -> None:

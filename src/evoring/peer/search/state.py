@@ -242,14 +242,9 @@ class State:
         to_retry = self.to_retry.records()
         aside = {each.record.ref: each.record for each in self.set_aside}
         other_refs = {ref: record for ref, record in (outbox | bests | to_retry | aside).items() if ref not in members}
-        settled = min([each.number for each in self.children.values()], default=self._next_number + 1)
-        children = sorted(self._children_to_save(), key=lambda child: child.job or math.inf)
+        children = sorted(self.children.values(), key=lambda child: child.job or math.inf)
         waiting = tuple([child.waiting for child in children])
-        parents = {
-            ref: record
-            for child, each in zip(children, waiting, strict=True)
-            for ref, record in zip(each.parents, child.parents, strict=True)
-        }
+        parents = self._parents_to_save()
         unrepeated = [(each.record, *each.parents) for each in self.outbox.unrepeated.values()]
         parents |= {record.ref: record for each in unrepeated for record in each}
         other_refs |= {ref: record for ref, record in parents.items() if ref not in members}
@@ -294,19 +289,19 @@ class State:
             unrepeated=tuple([tuple([record.ref for record in each]) for each in unrepeated]),
             unlistable=tuple([place for place, ref in enumerate(places) if ref not in listable]),
         )
+        settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
             Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled, self.islands.bars()
         )
 
-    def _children_to_save(self) -> list[Child]:
-        """A child of the wide island has other peers' results as parents, and most end before the next commit.
+    def _parents_to_save(self) -> dict[bytes, Record]:
+        """Those of a wide child are other peers' results, and most such children end before the next commit.
 
-        So it is saved only once it has outlasted one, or is put off.
+        So they are saved only once it has outlasted one, or is put off. Until then a crash drops the child.
         """
-        before, self._last_saved, put_off = self._last_saved, self._next_number, set(self.inherited)
-        return [
-            each for each in self.children.values() if each.island != WIDE or each.number <= before or each in put_off
-        ]
+        before, self._last_saved = self._last_saved, self._next_number
+        children = [each for each in self.children.values() if each.island != WIDE or each.number <= before]
+        return {record.ref: record for child in (*children, *self.inherited) for record in child.parents}
 
     def merge(self, snapshot: SavedState) -> None:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""
