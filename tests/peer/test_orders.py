@@ -74,7 +74,7 @@ def test_parents_that_are_drawn_in_bulk_are_the_winners_of_two_tournaments(tourn
 
 
 def test_losers_count_for_their_islands_and_for_the_share_of_successes():
-    islands = Islands(IslandSettings(count=2, population=8, founders=8), 1, Random(0))
+    islands = Islands(IslandSettings(count=2, population=8, founders=8, wide=False), 1, Random(0))
     islands.add(OPEN, one := result(1))
     islands.add(1, other := result(1))
     winner = result(2, (other,))

@@ -1,4 +1,4 @@
-"""The search policy: growth, restarts and the best of each lineage, on their own and through crashes."""
+"""The policy of a peer's own islands: growth, restarts and the best of each lineage, also through crashes."""
 
 from collections import Counter
 from random import Random
@@ -21,6 +21,8 @@ def evolve(islands, children, fitness):
     """Gives each result with its island. `fitness(island, parents)` scores a child."""
     made = []
     for _ in range(children):
+        if islands.wide:
+            islands.wide.grow_older(1 + 1 / (1 + len(made)))
         (island,) = islands.next_islands(1)
         parents = () if islands.lacks_founders(island) else islands.parents(island, 1)[0]
         made.append((island, result(fitness(island, parents), parents)))
@@ -33,19 +35,21 @@ def founders(made):
 
 
 def test_islands_breed_after_a_few_founders_and_the_open_one_gets_the_children_while_it_improves():
-    made = evolve(Islands(IslandSettings(), 1, Random(0)), 2000, lambda island, parents: next(NUMBERS))
+    made = evolve(Islands(IslandSettings(wide=False), 1, Random(0)), 2000, lambda island, parents: next(NUMBERS))
     assert founders(made)[OPEN] == 8
     assert Counter(island for island, _ in made)[OPEN] > 1950
 
 
 def test_islands_that_start_full_take_equal_turns():
-    made = evolve(Islands(IslandSettings(population=20, founders=20), 1, Random(0)), 480, lambda *_: next(NUMBERS))
+    made = evolve(
+        Islands(IslandSettings(population=20, founders=20, wide=False), 1, Random(0)), 480, lambda *_: next(NUMBERS)
+    )
     assert founders(made[:80]) == {0: 20, 1: 20, 2: 20, 3: 20}
     assert Counter(island for island, _ in made[80:]) == {0: 100, 1: 100, 2: 100, 3: 100}
 
 
 def test_a_stalled_open_island_breeds_from_more_members_and_leaves_most_children_to_the_others():
-    rng, islands = Random(1), Islands(IslandSettings(tournament=1), 1, Random(0))
+    rng, islands = Random(1), Islands(IslandSettings(tournament=1, wide=False), 1, Random(0))
     for fitness in range(200):
         islands.add_migrant(result(fitness))
 
@@ -60,7 +64,7 @@ def test_a_stalled_open_island_breeds_from_more_members_and_leaves_most_children
 
 @pytest.mark.parametrize(("pace", "catches_up"), [(0, False), (1e-3, False), (1, True)])
 def test_a_sheltered_island_is_restarted_only_if_it_is_too_slow_to_catch_up(pace, catches_up):
-    islands = Islands(IslandSettings(count=2), 1, Random(0))
+    islands = Islands(IslandSettings(count=2, wide=False), 1, Random(0))
     islands.add_migrant(result(500))
     made = evolve(islands, 2500, lambda island, parents: parents[0].fitness + pace if parents and island else 0)
     assert founders(made)[1] > 8  # one that has caught up moves to the open island
@@ -68,7 +72,7 @@ def test_a_sheltered_island_is_restarted_only_if_it_is_too_slow_to_catch_up(pace
 
 
 def test_a_child_that_was_under_way_during_a_restart_does_not_take_over_the_new_lineage():
-    islands = Islands(IslandSettings(count=2, population=8), 1, Random(0))
+    islands = Islands(IslandSettings(count=2, population=8, wide=False), 1, Random(0))
     evolve(islands, 16, lambda island, parents: 0)
     (parents,) = islands.parents(1, 1)
     while islands.size(1):
@@ -78,10 +82,11 @@ def test_a_child_that_was_under_way_during_a_restart_does_not_take_over_the_new_
     assert islands.members(OPEN)[0] == late
 
 
+@pytest.mark.parametrize("wide", [False, True])
 @pytest.mark.parametrize("sign", [1, -1])
-def test_through_restarts_the_best_population_and_the_best_of_the_leading_lineages_are_kept(sign, monkeypatch):
+def test_through_restarts_the_best_population_and_the_best_of_the_leading_lineages_are_kept(sign, wide, monkeypatch):
     monkeypatch.setattr(policy, "FIRST_REVIEW", 2)
-    rng, islands = Random(1), Islands(IslandSettings(population=20, founders=3), sign, Random(0))
+    rng, islands = Random(1), Islands(IslandSettings(population=20, founders=3, wide=wide), sign, Random(0))
     made = evolve(islands, 5000, lambda island, parents: rng.random())
     assert founders(made).total() > 500
     ranked = sorted((record for _, record in made), key=lambda record: -sign * record.fitness)
