@@ -10,7 +10,7 @@ from studies.policy.model import Ring
 
 class Today(Islands):
     def __init__(self, rng: Random, **settings: Any) -> None:
-        super().__init__(IslandSettings(**settings), 1.0, rng)
+        super().__init__(IslandSettings(**settings, wide=False), 1.0, rng)
 
     def plan(self) -> tuple[int, tuple[Any, ...]]:
         (island,) = self.next_islands(1)

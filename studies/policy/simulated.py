@@ -28,5 +28,5 @@ class OneAtATime:
 
 def losses(peers: int, evaluations: int, problem: str, seed: int) -> list[tuple[int, float]]:
     scalar = OneAtATime(PROBLEMS[problem](np.random.default_rng(seed)))
-    evaluated, _ = run_ring(scalar, Setting(peers, evaluations, IslandSettings()), seed)
+    evaluated, _ = run_ring(scalar, Setting(peers, evaluations, IslandSettings(wide=False)), seed)
     return [(made, -each.fitness) for made, each in enumerate(evaluated, 1)]

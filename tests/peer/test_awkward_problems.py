@@ -37,7 +37,7 @@ def test_a_space_that_runs_out_ends_the_run_while_peers_keep_crashing():
     assert "run out" in events(run, "done")[0].fields["reason"]
 
 
-def test_a_child_that_takes_its_peer_down_is_given_up_for_good_and_no_other(monkeypatch):
+def with_a_fatal_child(monkeypatch, **settings):
     fatal, deaths = [], []
 
     def begin(logged, structure):
@@ -52,7 +52,18 @@ def test_a_child_that_takes_its_peer_down_is_given_up_for_good_and_no_other(monk
             stage.loop.call_later(1, machine.relaunch, Kill(), 0, [other.address for other in machines])
 
     monkeypatch.setattr(Logged, "cost_s", begin)
-    run = watch(calm(peers=3, islands=IslandSettings(count=1, population=4), duration_s=60), look, 0.1, OneFatalChild())
+    islands = IslandSettings(count=1, population=4, **settings)
+    return watch(calm(peers=3, islands=islands, duration_s=60), look, 0.1, OneFatalChild()), deaths
+
+
+def test_a_child_that_takes_its_peer_down_before_it_is_saved_does_so_only_once(monkeypatch):
+    run, (peer,) = with_a_fatal_child(monkeypatch)
+    restarted_at = events(run, "restart", peer)[-1].time
+    assert sum(each.peer == peer and each.end > restarted_at for each in run.history.all(Evaluation)) > 40
+
+
+def test_a_child_that_takes_its_peer_down_is_given_up_for_good_and_no_other(monkeypatch):
+    run, deaths = with_a_fatal_child(monkeypatch, wide=False)  # so that it is saved while it waits
     (failure,) = events(run, "evaluation_failed")
     assert "went down 6 times" in failure.fields["error"]
     assert deaths == [failure.peer] * 6

@@ -49,6 +49,7 @@ def test_new_islands_reach_running_peers_their_copies_and_those_that_were_down(c
         await sleep(stage, 20)
         for id, boot in evolving(machines).items():
             sizes = [population, *(min(population, 6 if island < 3 else population) for island in range(1, count))]
+            sizes[1:2] = [population] * (count > 1)  # the local island, too
             assert list(map(len, ids_by_island(boot.state.islands))) == sizes  # until a restart, none grows
             assert max(record.fitness for record in boot.state.islands.records.values()) >= best[id]
             boot.breeder.pause()
@@ -60,7 +61,9 @@ def test_new_islands_reach_running_peers_their_copies_and_those_that_were_down(c
         copies = [boot.snapshots.of(2) for id, boot in evolving(machines).items() if id != 2]
         owned = evolving(machines)[2].replicator.committed.manifest
         assert [each.refs() for held in copies for each in held].count(owned.refs()) >= 3
-        monkeypatch.setattr(Migration, "take_in", lambda *_: None)  # or a peer that is back early changes the others
+        monkeypatch.setattr(
+            Migration, "take_in", lambda *_, **__: None
+        )  # or a peer that is back early changes the others
         for machine in machines:
             machine.take_down("kill")
             machine.launch([machines[4].address], "empty" if machine.id == 2 else "intact")
