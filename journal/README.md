@@ -19,7 +19,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Bundles in the protocols](bundles-in-the-protocols.md) | A copy counts with its bytes; turns by deadline; one look for garbage |
 | | [Heavy waves](heavy-waves.md) | A few heirs' downlinks are the limit; six small changes, none kept |
 | | [Leaving with two copies](leaving-with-two-copies.md) | One rule for every leaver; offers to stand-ins are withdrawn |
-| | [Shared syncs](shared-syncs.md) | Beyond 256 bundles, one sync of the file system |
+| | [Shared syncs](shared-syncs.md) | A bundle's syncs run side by side; beyond 256 bundles, one sync of the file system |
+| | [Slow machines](slow-machines.md) | A peer that is far slower than the rest says so, and comes last for every job |
 | | [Measuring links together](measuring-links-together.md) | From the first byte, and all at once |
 | | [How far the link between zones may slow](a-link-that-slows.md) | What can wait commits few bytes, and the limit is counted from what is left |
 | | [Slow disks](slow-disks.md) | Fewer rounds of syncs in a finish and a drain |
@@ -35,6 +36,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Every limit, judged](limits.md) | Gone, unavoidable, or never promised |
 | | [What `resumed` rests on](witness.md) | A count of evaluations beside the database |
 | | [The leaderboard](leaderboard.md) | Two classes in one store |
+| | [Large indexes](large-indexes.md) | Exchange what was added since a common digest, in pages; listings have their own share |
 | | [Elites](elites.md) | A front on the grid of short floats, which needs no scale; why it has no fixed size; two results of one structure |
 | | [Editions](editions.md) | The register names the front and does not hold it; a read must be clean |
 | | [The index of the leaders](index-of-leaders.md) | On every peer, merged by each heartbeat's poll |

@@ -608,3 +608,9 @@ The migrant that `test_earlier_results.py` plants, whose weights are gone, is no
 `tests/ring/test_private_folder_runs.py` demanded that a harmful problem be refused or stopped. Such a problem now [runs in a copy](bugs/private-folder-runs.md), so the tests demand that each command succeeds, that the user's files are unchanged after each, and that the scores are right. The two known issues are among them, with the same deeds.
 
 The script of the test on a very narrow link in `test_repairable_acknowledgements.py` takes 327 to 332 s by its seed, and its ring ended at about 332 s, so any shift in timing could cancel it. The ring now runs a minute longer. The submits and the limits are the same. That change has had no second reader.
+
+## A bundle's syncs
+
+`test_a_bundle_leaves_one_of_the_two_syncs_for_its_row` counted calls, where the promise is about syncs in a row. A file and its name [take two calls](shared-syncs.md#side-by-side) on any file system that promises nothing more, so only hiding one of them from the count could pass it.
+Two tests replace it. In `test_no_sync_of_a_bundle_waits_for_another_even_on_a_new_disk`, no `fsync` returns until all have begun. `test_a_repaired_bundle_outlasts_a_power_cut_two_syncs_after_it_came` covers the row too, on a database that is never idle. Both fail on the code before.
+Three tests in `test_bundles.py` and `test_group_commit.py` named the old order of syncs. They now demand the same syncs under the name `.syncing`, and two shared ones where they allowed three.
