@@ -120,3 +120,11 @@ def test_a_peer_that_is_leaving_holds_nothing_and_its_islands_still_span_two_zon
 def test_a_join_changes_few_of_900_holders(zones, most):
     """That uneven zones miss the limit of 15 is a known issue."""
     assert holders_changed_by_a_join(zones) < most
+
+
+def test_a_former_member_that_still_answers_shares_no_domain():
+    """A link's probe asks this of all who answer, and stopped its peer."""
+    config = grown((3, 3), 0)
+    placement, former = config.placement(3), config.next_id
+    assert placement.shared(0, [0]) > 0
+    assert placement.shared(former, [0]) == placement.shared(0, [former]) == 0

@@ -108,8 +108,8 @@ class Placement:
         return self.copies > 1 and 0 < len(outside) <= sum(outside) * (5 if self.copies == 2 else 6)
 
     def shared(self, peer: int, others: Collection[int]) -> int:
-        """At how many levels it shares a domain with one of them."""
-        return sum(any(level.domains[peer] == level.domains[other] for other in others) for level in self.levels)
+        """At how many levels it shares a domain with one of them. A former member may still answer, and shares none."""
+        return sum(level.domains.get(peer, -1) in map(level.domains.get, others) for level in self.levels)
 
 
 @functools.lru_cache(maxsize=16)
