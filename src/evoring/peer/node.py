@@ -172,6 +172,7 @@ class Node:
         self.index_heirs = IndexHeirs(ctx, self.index, self.offers)
         self.outbox = Outbox(ctx, self.register, self.index)
         self.writer = Writer(ctx, self.archive, self.index, self.register, self.transfer)
+        self.writer.is_on_the_beat = lambda: self.outbox.beat.carries_leaders
         self.writer.on_archived = self.catalogue.acknowledge
         self.repair = Repair(ctx, self.archive, self.register, self.writer, self.offers, self.transfer)
         self.state = State(ctx, self.outbox)
@@ -189,7 +190,7 @@ class Node:
             self.archive,
             self.outbox,
             lambda: self.state.islands.records.values(),
-            lambda heartbeat: self.token.hear(heartbeat),
+            self._hear_the_poll,
             lambda: self.token.hold_a_round(),
             lambda heartbeat: self.census.answer_the_poll(heartbeat),
             self._take_stock,
@@ -369,6 +370,10 @@ class Node:
             self.ctx.spawn(self._take_stock())
         self.ctx.spawn(self.termination.on_heartbeat())
         self.ctx.spawn(self.coordinator.on_heartbeat())
+
+    def _hear_the_poll(self, heartbeat: Heartbeat) -> bool:
+        self.outbox.beat.note_poll()
+        return self.token.hear(heartbeat)
 
     async def _take_stock(self, polled: list[bytes] | None = None) -> None:
         await self.census.take(polled)

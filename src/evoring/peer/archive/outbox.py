@@ -22,6 +22,7 @@ from typing import NamedTuple
 from evoring.model import limits
 from evoring.model.elites import Elites, repeat_of
 from evoring.model.record import Record
+from evoring.peer.archive.beat import Beat
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import Label, Rank, label_of
@@ -57,6 +58,7 @@ class Outbox:
         self.highest_score = -math.inf  # of all that were posted
         self.restoring_since = math.inf  # until that has ended, the saved outbox may have any result
         self.posted = AutoResetEvent()
+        self.beat = Beat(ctx, register, self._send_the_waiting)
         self.delayed_since = math.inf  # of the results that waited elsewhere first, until the sender has seen them
         self._ctx = ctx
         self._register = register
@@ -107,6 +109,15 @@ class Outbox:
             return -math.inf
         return max(floor, self._own[0][0]) if len(self._own) == room else floor
 
+    def hurried_above(self, bar: float) -> float:
+        """A result with a higher score is to be handed over at once."""
+        return max(bar, self._register.run_state.best_rank[0]) if self.beat.carries_leaders else bar
+
+    def _send_the_waiting(self) -> None:
+        if self.records:
+            self.delayed_since = -math.inf
+            self.posted.set()
+
     def post_own(self, record: Record, waited_s: float, is_withheld: bool = False) -> None:
         """A new result of this peer that is above `floor_score`."""
         own, rank = self._own, self.rank(record)
@@ -134,6 +145,13 @@ class Outbox:
         return [*self.records.values(), *self.delivered.values()]
 
     def to_send(self) -> Collection[Record]:
+        worthy, holds_back = self._worth_sending(), self.beat.holds_back
+        if not self.beat.carries_leaders:
+            return worthy
+        urgent = self.submitted.union(each.id for each in worthy if self.is_above_the_best(each))
+        return [each for each in worthy if each.id in urgent or not holds_back(self._posted_at[each.id])]
+
+    def _worth_sending(self) -> Collection[Record]:
         """Until there is a floor every result is a leader, and sending all would swamp a large ring at its start.
 
         So a peer sends only twice its share of the leaders, best first, and more as the index takes those in.

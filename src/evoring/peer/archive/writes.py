@@ -2,6 +2,7 @@
 
 An entry has its copies once the first of its segment's holders that answer have synced it. A fallback replica for
 a dead or slow peer is a full replica. The owner normally coordinates, but any peer may, so one bad link blocks nothing.
+On the beat the finder does, which saves two messages.
 If that leaves all copies in one zone, rack or machine, a peer outside is asked too. Another zone is waited for until a
 peer there has synced the entry, or all who were asked have refused it or are down (P9).
 A submit waits likewise for another machine, and is not archived without one.
@@ -103,6 +104,7 @@ class Writer:
     ) -> None:
         self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
         self.on_archived: Callable[[list[Label], Sequence[int]], Sequence[asyncio.Future[Any]]] = lambda *_: ()
+        self.is_on_the_beat: Callable[[], bool] = bool  # see `beat`
         self.link = Link(ctx)
         self.kept_too_late: set[tuple[bytes, int]] = set()  # ids and checksums, refused since this peer leaves
         self._ctx = ctx
@@ -140,14 +142,15 @@ class Writer:
         self, record: Record, submitted: bool, others_wait: bool, others: Sequence[Record] = ()
     ) -> Kept | None:
         """The peers that have synced the record, if they are enough. A submitted one is archived too, unless short."""
-        is_awaited = submitted or others_wait or self._register.run_state.stop_reason  # the last by the finish
+        on_the_beat = not submitted and self.is_on_the_beat()
+        is_awaited = submitted or others_wait or on_the_beat or self._register.run_state.stop_reason
         request = Coordinate(record, submitted, 0.0 if is_awaited else COMMIT_DELAY_S, others)
 
         async def through(peer: int) -> Kept | None:
             kept = await self._call(peer, request)
             return kept if kept and self._suffices(record, kept) else None  # it may know or reach a smaller ring
 
-        owner = self._ctx.me if record.bundle else self._ctx.members.owner_of(record.id)
+        owner = self._ctx.me if record.bundle or on_the_beat else self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
         for kept in await first_successes(attempts, 1, 1.5 * _hedge_s(request), lambda: 1.5 * self._slack_s(request)):

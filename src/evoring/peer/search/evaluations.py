@@ -38,6 +38,7 @@ class Evaluations:
         ids, structures = [child.id for child in children], [child.structure for child in children]
         islands, parents = [child.island for child in children], [child.parents for child in children]
         bars = state.islands.bars_for(islands, parents, saved.bars if saved else (), floor)
+        floor = state.outbox.hurried_above(floor)
         if state.generation:
             bars = [-math.inf if child.tag == CENTRE else bar for child, bar in zip(children, bars, strict=True)]
         return [
