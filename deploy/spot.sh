@@ -62,7 +62,8 @@ azure() {
         return 2
     events_s=2
     # The events of a whole scale set are listed. This puts each on a line of its own. These three can take the disk.
-    tr '\n{' ' \n' <<<"$events" | grep -E '"(Preempt|Terminate|Redeploy)"' | grep -F "\"$name\"" >/dev/null
+    # One that has started stays listed for some minutes after the machine is back.
+    tr '\n{' ' \n' <<<"$events" | grep -E '"(Preempt|Terminate|Redeploy)"' | grep -v '"Started"' | grep -F "\"$name\"" >/dev/null
 }
 
 gcp() {

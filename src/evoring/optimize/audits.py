@@ -36,6 +36,7 @@ _ADVICE = (
 def audit(folder: RingFolder, run: Run, request: Request, before: int, note: Callable[[str], None]) -> None:
     """`before` counts the evaluations of earlier calls. Raises InvalidInput."""
     evaluations, mark = outcome.counts(folder)[0], folder.path / AUDITED
+    (folder.path / sameness.CUT_SHORT).unlink(missing_ok=True)
     try:
         with suppress(NotFound):  # nothing has succeeded
             is_due = folder.shipped.exists() and not (mark.exists() and mark.read_text() == str(evaluations))

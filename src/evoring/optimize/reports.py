@@ -68,6 +68,8 @@ class Request(msgspec.Struct, frozen=True):
     shipment: Shipment = msgspec.field(default_factory=Shipment)
     labels: dict[str, list[str]] = {}  # the hashes that each name may have in a folder without a fingerprint
     voucher: str = ""  # see `identities.voucher_for`
+    own_dir: str = ""  # in which this very call has searched before
+    are_forks: bool = False  # its evaluators, as they were then
 
 
 class Opened(msgspec.Struct, frozen=True, tag=True):

@@ -4,6 +4,7 @@ import copy
 import functools
 import math
 import os
+import resource
 import select
 import subprocess
 import sys
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.protocol import CHECKING
 from evoring.evaluate.workers.surroundings import Surroundings
+from evoring.host.resources import allowed_cores
 from evoring.model import errors
 from evoring.model.candidate import Candidate, Structure, fitness_of
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
@@ -31,6 +33,9 @@ from evoring.optimize.task import Task
 
 TRIES = 4  # of a failure, which may be one that comes and goes
 NOISY_TRIES = 12
+FILES_PER_WORKER, FILES_PER_PEER = 5, 64  # that a peer keeps open
+CORES_OF_JOBLIB = "LOKY_MAX_CPU_COUNT"  # LightGBM starts a thread for each, whatever OpenMP is told
+_NO_PARENT_RUN = "MLflow forgets its active run in a worker, so give `start_run` in the function a `parent_run_id`"
 _IN_A_FORK = "in a fork of this program, which lacks its threads and connections"
 _LEFT_OUT = "Whatever the function writes to it is left out; use a plain file for that, or return metrics"
 _ADVICE = "Start threads and open connections inside the function, and set up the rest when its module is imported"
@@ -41,13 +46,18 @@ class Running:
         self, task: Task, request: Request, bar: ProgressBar, around_sample: Callable[[], AbstractContextManager[None]]
     ) -> None:
         self.opened: Opened | None = None
-        self._task, self._request, self._bar, self._around_sample = task, request, bar, around_sample
+        self._task, self._bar, self._around_sample = task, bar, around_sample
+        self._request = request = _within_open_files(request, bar.note)
+        cores = max(request.search.problem.threads, allowed_cores() // request.workers)
+        self._variables = {CORES_OF_JOBLIB: os.environ.get(CORES_OF_JOBLIB, str(cores))}
         self._doubts = Doubts(task.scratch)
         self._has_moved = False
         self._plain: float | None = None  # what a plain call gave for the structure in doubt
 
     def run(self) -> None:
-        with forking.server(self._task, self._request.search.problem.threads) as server:
+        if "mlflow.tracking.fluent" in sys.modules and sys.modules["mlflow.tracking.fluent"].active_run():
+            self._bar.note(_NO_PARENT_RUN)
+        with forking.server(self._task, self._request.search.problem.threads, self._variables) as server:
             if not server.is_whole:
                 self._doubts.open()
             for name in server.detached:
@@ -59,11 +69,12 @@ class Running:
 
             while True:
                 try:
-                    self._launch(self._request, server.environment, server.lifeline, watch)
+                    self._launch(replace(self._request, are_forks=True), server.environment, server.lifeline, watch)
                     return None if server.is_whole else self._compare(server)
                 except Doubt as raised:
                     doubt = raised
                 self._doubts.settle(doubt.kind)
+                self._request = replace(self._request, own_dir=self.opened.dir if self.opened else "")
                 if doubt.kind == "fails" and self._try(doubt, server.environment, server.lifeline).fitnesses:
                     continue
                 if self._run_shipped(doubt):
@@ -157,7 +168,7 @@ class Running:
 
         surroundings = Surroundings()
         try:
-            os.environ.update(variables)
+            os.environ.update(self._variables | variables)
             fitness = fitness_of(result_of(self._task.function(value)))
         except Exception:
             return None
@@ -178,16 +189,15 @@ class Running:
         descriptor: int,
         watch: Callable[[], None] = lambda: None,
     ) -> Tried | None:
-        with forking.NO_FORK:
-            import evoring.optimize.outcome  # noqa: F401  (slow, and nobody would watch the ring meanwhile)
-
         def look() -> None:
             additions.refuse_any(self._task.scratch)
             undeclared.refuse_any(self._task.scratch)
             watch()
 
         tried = None
-        with _launcher(environment, descriptor) as launcher:
+        with _launcher({**environment, **self._variables}, descriptor) as launcher:
+            with forking.NO_FORK:  # while the launcher starts. It is slow, and later nobody would watch the ring
+                import evoring.optimize.outcome  # noqa: F401
             assert launcher.stdin
             launcher.stdin.write(msgspec.json.encode(request) + b"\n")
             launcher.stdin.flush()
@@ -209,6 +219,14 @@ class Running:
                     f"the ring's launcher ended with status {launcher.returncode}; the same call resumes"
                 )
         return tried
+
+
+def _within_open_files(request: Request, note: Callable[[str], None]) -> Request:
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if request.workers <= (most := max(1, (limit - FILES_PER_PEER) // FILES_PER_WORKER) * (request.peers or 1)):
+        return request
+    note(f"a limit of {limit:,} open files is enough for {most:,} workers, not {request.workers:,}; see `ulimit -Hn`")
+    return replace(request, workers=most)
 
 
 @contextmanager

@@ -141,7 +141,9 @@ class Maker:
 
     def _affordable(self, seconds: float) -> int:
         per_s = self._slots / max(seconds, 1e-6)
-        return noise.affordable_draws(self._run.stop, per_s, SHARE, LONGEST_S) * (seconds < SLOW_REFERENCE_S)
+        most = max(FEWEST, SHARE * noise.budget_of(self._run.stop, per_s))  # a quick call may yet be a paid one
+        count = min(noise.affordable_draws(self._run.stop, per_s, SHARE, LONGEST_S), most)
+        return int(count) * (seconds < SLOW_REFERENCE_S)
 
     @property
     def _wanted(self) -> int:

@@ -5,6 +5,7 @@ The listing `data/*(subfolders)` holds the names of the folders in `data`, and "
 """
 
 import fcntl
+import functools
 import hashlib
 import importlib.util
 import io
@@ -204,11 +205,16 @@ def is_read_only(path: str) -> bool:
 def source_digest(path: str) -> str:
     """A digest of Python source without its comments and blank lines."""
     with open(Unwatched(path), "rb") as file:
-        source = file.read()
+        return _without_comments(file.read())
+
+
+@functools.lru_cache(maxsize=4096)
+def _without_comments(source: bytes) -> str:
+    """Python 3.11 takes milliseconds for a file, and a function that imports by name may depend on thousands."""
     lines = source.decode(errors="replace").split("\n")
     with suppress(tokenize.TokenError, SyntaxError, UnicodeError):  # a file that is not Python
         lines = importlib.util.decode_source(source).split("\n")
-        for token in tokenize.tokenize(io.BytesIO(source).readline):
+        for token in tokenize.tokenize(io.BytesIO(source).readline) if b"#" in source else ():
             if token.type == tokenize.COMMENT:
                 lines[token.start[0] - 1] = lines[token.start[0] - 1][: token.start[1]]
     return digest([line.rstrip() for line in lines if line.strip()], 8).hex()

@@ -22,7 +22,7 @@ VOLATILE = frozenset((  # these differ from one launch to the next
     "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID", plan.VARIABLE,
     "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS",
     "EVORING_ZONE", "EVORING_USES", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK", *sitecustomize.PLACES,
-    sitecustomize.LEFT_OUT,
+    sitecustomize.LEFT_OUT, "LOKY_MAX_CPU_COUNT",
 ))  # fmt: skip
 
 Fingerprints = tuple[bytes, ...]

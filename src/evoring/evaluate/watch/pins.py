@@ -7,6 +7,7 @@ Python's own writes are seen. Any other may be the user's, so the file becomes t
 served as an input, and is written again when the call is repeated alone.
 """
 
+import math
 import os
 import time
 from collections import Counter
@@ -249,8 +250,10 @@ class Pins:
         is_read = self._is_read(name, call, file)
         if not (state := state_of(self._tree.path_of(name))):
             self._missing.add(name)
+        # A file server's clock may be ahead, so at the first sight of a file from the future only its content counts.
+        latest_ns = math.inf if name in self._sound else time.time_ns()
         is_changed = file.is_changed or bool(
-            state and state != self._sound.get(name) and min(state[1:]) > call.began_ns
+            state and state != self._sound.get(name) and call.began_ns < min(state[1:]) <= latest_ns
         )
         if is_changed and is_read and (file.is_read_first or not file.is_written or self._has_only_grown(name, call)):
             if self._ledger.note_on(name).role >= Role.SUSPECT and not call.is_alone:

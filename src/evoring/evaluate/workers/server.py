@@ -25,6 +25,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
+from evoring.evaluate.workers.temporary import TemporaryFolders
+
 STATUS = struct.Struct("i")
 _REQUEST_BYTES, _MOST_DESCRIPTORS = 64 * 1024, 16
 _PR_SET_CHILD_SUBREAPER, _RLIMIT_LOCKS = 36, 10
@@ -56,6 +58,7 @@ class Server:
         self._requests, self._owner, self._on_end = requests, owner, on_end
         self._is_open = self._may_share = True
         self._lifelines: dict[int, int] = {}  # by the worker's process id
+        self._folders: dict[int, TemporaryFolders] = {}  # likewise
         self._statuses: dict[int, int] = {}  # of workers that have ended, until their processes have too
         self._loader: tuple[int, int] | None = None  # the worker that may take over, and the pipe that says if it does
         self._answer: int | None = None  # in that worker: the other end of the pipe
@@ -78,7 +81,7 @@ class Server:
             signal.signal(number, handler or signal.SIG_DFL)
         for descriptor in (bell, ringer, *self._lifelines.values()):
             os.close(descriptor)
-        self._lifelines, self._statuses = {}, {}
+        self._lifelines, self._folders, self._statuses = {}, {}, {}
         if not self.may_take_over:
             self._close()
         return request
@@ -144,7 +147,7 @@ class Server:
     def _fork(self, request: Request) -> bool:
         """Whether this is the new worker. If there can be none, its client sees it killed, and asks again."""
         try:
-            pipe = os.pipe() if self._may_share else None
+            folders, pipe = TemporaryFolders(), os.pipe() if self._may_share else None
             pid = fork()
         except OSError:
             request.close()
@@ -152,9 +155,10 @@ class Server:
         lifeline = request.descriptors[0]
         if pid == 0:
             _tie_to(lifeline)
+            folders.keep_track()
             self._answer = pipe[1] if pipe else None
         else:
-            self._lifelines[pid] = os.dup(lifeline)
+            self._lifelines[pid], self._folders[pid] = os.dup(lifeline), folders
             self._loader = (pid, pipe[0]) if pipe else None
             request.close()
         if pipe:
@@ -173,6 +177,7 @@ class Server:
             owners = self._end_orphans()
             for pid in self._statuses.keys() - owners:
                 lifeline, status = self._lifelines.pop(pid), self._statuses.pop(pid)
+                self._folders.pop(pid).remove()
                 if self._on_end:
                     self._on_end(pid, status)
                 with suppress(OSError):

@@ -134,15 +134,15 @@ class Fingerprint(Digester):
         return {}
 
     def _add_members(self, is_sure: bool) -> None:
-        if self._imports_by_name():
-            for module in self._users:
-                if {module, module.rpartition(".")[2]} & (self.strings | self._words):
-                    self._open_module(module)
+        texts = self.strings | self._words
+        for module in self._users if self._imports_by_name() else ():
+            if module in texts or module.rpartition(".")[2] in texts:
+                self._open_module(module)
         modules = [vars(sys.modules[each]) for each in sorted((self._reached | self.names) & self._users)]
         for members in (*modules, *sorted(self._open.values(), key=lambda each: str(each.get("__name__")))):
             is_open = id(members) in self._open
-            wanted = members.keys() if is_open and not is_sure else self.names
-            for name in sorted(members.keys() & ({*wanted, *self.strings, *self._words} if is_open else wanted)):
+            wanted = (name for name in members if name in self.names or (is_open and (name in texts or not is_sure)))
+            for name in sorted(wanted):
                 if not states.is_bookkeeping(name, members):
                     self._add_global(members, name, is_open)
         for members, name in self._named_in_libraries():  # the program may have replaced one

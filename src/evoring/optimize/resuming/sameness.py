@@ -10,7 +10,9 @@ import itertools
 import json
 import math
 import operator
+import os
 import random
+import sys
 from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 
@@ -29,7 +31,8 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import has_joiners
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Structure, structure_id
-from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
+from evoring.model.errors import EvaluationFailed, EvoringError, InvalidInput, NotFound
+from evoring.model.files import write_private
 from evoring.model.record import Record, Traits
 from evoring.model.rows import Evaluation
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Run
@@ -39,7 +42,7 @@ from evoring.optimize.resuming import additions, inputs, reads
 from evoring.optimize.resuming.identities import run_in, voucher_for
 from evoring.optimize.resuming.prints import Comparison
 from evoring.optimize.spaces.encoding import types_in
-from evoring.peer.orders import Evaluated, Failed
+from evoring.peer.orders import Evaluated, Failed, Output
 from evoring.results import gathered
 from evoring.results.reevaluate import Evaluator, evaluators, has_a_subject, subject_of
 
@@ -47,6 +50,8 @@ SAMPLES = 4
 NOISY_REPEATS = (3, 12)  # the second only for a sample that the first leaves in doubt
 SLOWDOWN = 20  # a figure that varies may be a measured time, which a busier machine changes by up to this factor
 ROWS_READ = 20_000
+CUT_SHORT = "checks-cut-short"  # has a byte for each in a row, until the search has finished
+MOST_CUT_SHORT = 2
 ALL_AGAIN_S = 120.0  # the longest that it may take to evaluate every result again
 OTHER_TRAITS = "it now gives a structure other objectives, another niche or another violation"
 Sample = tuple[Structure, float]
@@ -65,17 +70,35 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
         return in_words(changed)
     if doubts:
         return _difference_in_any(folder, run, request, some_of(doubts), note)
+    if request.own_dir == str(folder.path) and request.are_forks:
+        return None
     return _difference_in_some(folder, run, request, note)
 
 
 def _difference_in_some(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> str | None:
-    if run.reference.seconds:
-        rounds = math.ceil(SAMPLES * (NOISY_REPEATS[0] if run.problem.noisy else 1) / request.workers)
+    """A program that never lives long enough for that would never search again. Its peers' checks can resume."""
+    rounds, tries = math.ceil(SAMPLES * (NOISY_REPEATS[0] if run.problem.noisy else 1) / request.workers), 0
+    with suppress(OSError):
+        tries = (folder.path / CUT_SHORT).stat().st_size
+    if rounds * run.reference.seconds > AFFORDABLE_S or tries >= MOST_CUT_SHORT:
         read, saved_ns = outcome.saved_function(folder).read, inputs.time_of(folder.path / FUNCTION)
-        if rounds * run.reference.seconds > AFFORDABLE_S and not inputs.is_any_unsure_touched(read, saved_ns):
+        if not inputs.is_any_unsure_touched(read, saved_ns):
             note("the code and the files that it is seen to use are the same. Evaluating old results takes too long")
             return None
+    if run.reference.seconds:
         note("evaluating some old results again, to see that the function is the same")
+    with suppress(OSError):
+        write_private(folder.path / CUT_SHORT, bytes(tries + 1), overwrite=True)
+    try:
+        found = _difference_in_samples(folder, run, request)
+    except EvoringError:
+        (folder.path / CUT_SHORT).unlink(missing_ok=True)
+        raise
+    (folder.path / CUT_SHORT).unlink(missing_ok=True)
+    return found
+
+
+def _difference_in_samples(folder: RingFolder, run: Run, request: Request) -> str | None:
     rows = repeatable(run, _rows(folder, run))
     flagged = baseline_of(run, folder.all_data()).flagged  # their scores are not the function's
     samples, traits = _samples(folder, run, [row for row in rows if not any(each.has(row) for each in flagged)])
@@ -92,6 +115,8 @@ def _with_remedy(found: str | None, run: Run) -> str | None:
         name, declared = run.problem.objective_names[0], run.problem.measured or ()
         remedy = f"if it varies with the machine, as a time does, pass measured={json.dumps([*declared, name])}"
         return found if name in declared else f"{found} ({remedy})"
+    if found and found != OTHER_TRAITS and sys.flags.hash_randomization and "PYTHONHASHSEED" not in os.environ:
+        return f"{found} (if it depends on the order of a set of strings, sort that, or set PYTHONHASHSEED)"
     return f"{found} ({remedy})" if found == OTHER_TRAITS else found
 
 
@@ -159,7 +184,9 @@ def compare(folder: RingFolder, request: Request, excused: Container[str] = ()) 
     if request.prints is None:
         return Comparison(declared, [])
     known, labels = outcome.saved_function(folder), request.labels
-    if known.prints:
+    if request.own_dir == str(folder.path):  # even an object that cannot be read is the same
+        changed, doubts = list[str](), list[str]()
+    elif known.prints:
         changed, doubts = request.prints.since(known.prints, excused)
     else:
         changed = [name for name, each in known.imported.items() if each not in labels.get(name, [each])]
@@ -183,7 +210,15 @@ def other_scores(
     run: Run, request: Request, samples: list[Sample], traits: Sequence[Traits | None] = (), scale: float = 0.0
 ) -> str | None:
     """`traits` are those of the samples, if they are known. `scale` is as for `is_close`."""
-    with evaluators(run, min(request.workers, len(samples) * (NOISY_REPEATS[0] if run.problem.noisy else 1))) as again:
+    with evaluators(run, min(request.workers, len(samples) * (NOISY_REPEATS[0] if run.problem.noisy else 1))) as used:
+
+        def again(structures: Sequence[tuple[bytes, Structure]]) -> list[Output]:
+            """A last try has a new process, as a library may refuse a structure for what an earlier one has set up."""
+            if not _is_failure((outputs := used(structures))[0]) or len(structures) > 1:
+                return outputs
+            with evaluators(run, 1) as new:
+                return new(structures)
+
         if not run.problem.noisy:
             return _exact_difference(again, samples, traits, run.problem, scale)
         return _noisy_difference(again, samples, traits, run.problem)

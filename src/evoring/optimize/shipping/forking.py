@@ -56,7 +56,7 @@ class CallersServer(NamedTuple):
 
 
 @contextmanager
-def server(given: Task, threads: int) -> Iterator[CallersServer]:
+def server(given: Task, threads: int, variables: dict[str, str]) -> Iterator[CallersServer]:
     libraries = ThreadpoolController()
     for library in libraries.select(prefix="libgomp").lib_controllers:
         # GNU's OpenMP would wait in a fork for threads that it lacks. The caller starts new ones when it needs to.
@@ -77,6 +77,7 @@ def server(given: Task, threads: int) -> Iterator[CallersServer]:
                 with never_returning():
                     ours.close()
                     _part_from_caller(given, files, [requests.fileno(), theirs.fileno()])
+                    os.environ.update(variables)
                     _limit_threads(libraries, threads)
                     serve(Server(requests, theirs.detach(), Doubts(given.scratch).hold_crash), after_fork)
                     remove_tree(given.scratch)

@@ -90,7 +90,8 @@ def begin(batches: Batches, intake: Intake, data: Path) -> None:
     peer = int(number) if (number := data.name.removeprefix("peer-").partition(".")[0]).isdecimal() else intake.peer
     if left := [(name, _left(intake, peer, name, batch), batch) for name, batch in batches.items()]:
         intake.reserve(sum(given.fitness is None for _, share, _ in left for given in share))
-        intake.begin(lambda: asyncio.wait([intake.spawn(_take(intake, *each)) for each in left]), "given")
+        taking = [_take(intake, *each) for each in left]
+        intake.begin(lambda: asyncio.wait(taking), "given")
 
 
 def _left(intake: Intake, peer: int, name: str, batch: Batch) -> list[Given]:
@@ -105,7 +106,9 @@ def _left(intake: Intake, peer: int, name: str, batch: Batch) -> list[Given]:
     return share[len(share) - left :]
 
 
-async def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> None:
+def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> asyncio.Task[None]:
+    """The points are submitted in the loop's next turn, and so before any child has been bred."""
+
     async def keep(record: Record) -> bool:
         """False if its bundle is gone."""
         while True:
@@ -135,10 +138,13 @@ async def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> 
         if isinstance(record := await intake.evaluate(id, structure, reserved=given.fitness is None), Record):
             await intake.add(record, [(None, 0)], False, None)
 
-    if left := len(share):
-        best = [batch.given[at] for at in worth_evaluating(batch.given, intake.run.problem.sign)]
-        intake.note_known(batch.known)
-        for task in [intake.spawn(take(given)) for given in share]:
+    async def follow(tasks: list[asyncio.Task[None]]) -> None:
+        for taken, task in enumerate(tasks, 1):
             await task
-            intake.progress[name] = (left := left - 1), b""
-        await intake.save()
+            intake.progress[name] = len(tasks) - taken, b""
+        if tasks:
+            await intake.save()
+
+    best = [batch.given[at] for at in worth_evaluating(batch.given if share else [], intake.run.problem.sign)]
+    intake.note_known(batch.known if share else [])
+    return intake.spawn(follow([intake.spawn(take(given)) for given in share]))
