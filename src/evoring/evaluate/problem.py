@@ -16,6 +16,7 @@ from typing import Any, SupportsFloat
 
 import msgspec
 
+from evoring.evaluate import batches
 from evoring.evaluate.no_parents import NoParents
 from evoring.evaluate.seeding import Seeded, rescored
 from evoring.evaluate.traits import later_figures, measured
@@ -132,10 +133,14 @@ def load(settings: ProblemSettings, folder: str = "") -> Problem:
         raise InvalidInput(f"{error}; looked in {settings.path_of('.')} and on PYTHONPATH") from error
     factory: Any = reduce(getattr, attribute.split("."), module)
     problem: Problem = factory(**settings.options)
+    if hasattr(problem, "evaluate_batch") and not hasattr(problem, "evaluate"):
+        problem.evaluate = batches.alone(problem)  # type: ignore[method-assign, assignment]
     if missing := [name for name in ("random", "breed", "evaluate") if not callable(getattr(problem, name, None))]:
         raise InvalidInput(f"it lacks {', '.join(missing)}; a problem has the methods random, breed and evaluate")
     if hasattr(type(problem), "use_settings"):
         problem.use_settings(settings)  # type: ignore[attr-defined]
+    if settings.batch and not hasattr(problem, "evaluate_batch"):
+        raise InvalidInput("with `batch`, it needs the method evaluate_batch(structures, parents)")
     if settings.seed_from:
         return Seeded(problem, Path(settings.path_of(settings.seed_from) if settings.isolated else settings.seed_from))
     return problem
@@ -163,7 +168,10 @@ def breed(problem: Problem, rng: Random, parents: Sequence[Parent]) -> tuple[byt
     """A new structure's id and JSON."""
     if parents and parents[0].id == QUESTION:
         return _answer(problem.distribution, *map(_candidate, parents))  # type: ignore[attr-defined]
-    return _named(problem.breed(list(map(_candidate, parents)), rng) if parents else problem.random(rng))
+    if not parents:
+        return _named(problem.random(rng))
+    is_lazy = len(parents) > 2 and getattr(problem, "takes_lazy_parents", False)
+    return _named(problem.breed(batches.Lazy(parents, _candidate) if is_lazy else list(map(_candidate, parents)), rng))
 
 
 def _answer(distribution: Distribution, question: Candidate, *parents: Candidate) -> tuple[bytes, bytes]:
@@ -217,6 +225,10 @@ def score(
         result = problem.evaluate(_decode_structure(structure), candidates if no_parents is None else no_parents)
     if job.fault:
         raise job.fault
+    return checked(result, settings)
+
+
+def checked(result: object, settings: ProblemSettings) -> Checked:
     if not isinstance(result, Result):
         raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
     fitness, weights, metrics, traits = result.fitness, result.weights, result.metrics, None

@@ -175,6 +175,7 @@ class Loaded(Message, frozen=True):
     snapshot: str = ""  # this and the next are for the origin of its results
     code: str = ""
     has_distribution: bool = False
+    batch: int = 0
 
 
 class Children(Message, frozen=True):

@@ -50,6 +50,8 @@ class Seeded:
         named = "".join(entry.id + entry.weights_sha256 + entry.files_sha256 for entry in entries)
         digest = hashlib.sha256(named.encode()).hexdigest()
         self.distribution = getattr(problem, "distribution", None)
+        if hasattr(problem, "evaluate_batch"):
+            self.evaluate_batch = self._evaluate_batch
         if hasattr(problem, "rescore"):
             self.rescore = problem.rescore
         self.identity = {**getattr(problem, "identity", {}), IDENTITY_KEY: digest[:16]}
@@ -68,6 +70,11 @@ class Seeded:
 
     def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
         return self._problem.breed(parents, rng)
+
+    def _evaluate_batch(self, structures: list[Structure], parents: Sequence[Sequence[Candidate]]) -> Any:
+        if all(parents):  # so none is a seed, or a seed's child
+            return self._problem.evaluate_batch(structures, parents)  # type: ignore[attr-defined]
+        return list(map(self.evaluate, structures, parents))
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         encoded = canonical(structure)

@@ -81,6 +81,10 @@ class ProblemSettings(Section, frozen=True):
     trials_dir: str = ""  # for checkpoints and rungs; empty: in the launcher's folder, or else in the peer's
     checkpoint_mb: Annotated[float, Meta(gt=0, le=1e12)] = 20_000.0  # for each evaluation
     method: Literal["auto", "es", "islands"] = "auto"  # of a function with a space; see `optimize/methods/choice.py`
+    # The most structures that one call of `evaluate_batch` gets; 0: 256. With it, a function with a space gets many
+    # points at once, which made one of 100 floats 50 times as fast. It is off since the function must be written for
+    # that. Set it if one call can score many points in little more time than one. See journal/batches.md.
+    batch: Annotated[int, Meta(ge=0, le=100_000)] = 0
 
     def __post_init__(self) -> None:
         if (cells := math.prod(self.niches)) > limits.NICHES:
@@ -180,6 +184,12 @@ class StopRules(Section, frozen=True, omit_defaults=True):
     duration_s: Seconds | None = None
     target_fitness: Annotated[float, Meta(ge=-1e308, le=1e308)] | None = None
     evaluations_without_improvement: Count | None = None
+
+    @property
+    def counts_evaluations(self) -> bool:
+        """Otherwise only time is dear. A budget that outlasts the duration at 10,000 a second does not count."""
+        budgets = self.evaluations, self.evaluations_per_peer, self.evaluations_without_improvement
+        return min(filter(None, budgets), default=math.inf) < 10_000 * (self.duration_s or math.inf)
 
 
 class Search(Section, frozen=True):

@@ -47,6 +47,7 @@ class Options(TypedDict, total=False):
     target_fitness: float | None
     evaluations_without_improvement: Count | None
     method: Literal["auto", "es", "islands"]
+    batch: Annotated[int, msgspec.Meta(ge=0)]
     objectives: list[str] | dict[str, Direction] | None
     steps: dict[str, float]
     niches: list[int] | int | None
@@ -91,6 +92,9 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
     method
         "es" is an evolution strategy with one distribution for all workers, and "islands" breeds from populations.
         By default the space and `noisy` decide, and the call says how.
+    batch
+        The function gets up to so many points at once, and returns as many results: a list, or an array of numbers.
+        A space that is one `Array` arrives stacked along a first axis, and any other as a list.
     objectives
         Names for the 2 to 4 numbers that the function returns, or a dict of each name's "minimize" or "maximize".
         The result then has a `front`; `best`, `top` and the stop rules go by the first.
@@ -179,6 +183,7 @@ def _optimize(
             logs.add_texts(Path(scratch, natives.NAMED), sorted(fingerprint.paths))
         task = Task(function, space, identity, search.problem.noisy, Path(scratch))
         task.must_declare, task.variables = task.noisy and "inputs" not in options, variables
+        task.is_batched, task.is_timed = bool(search.problem.batch), not search.stop.counts_evaluations
         request = Request(
             dir=dir,
             is_named=bool(options.get("dir")),

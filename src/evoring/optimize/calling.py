@@ -1,8 +1,9 @@
 """The problem of the runs that `minimize` and `maximize` make: it calls the caller's function, in an evaluator."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
+from typing import Any, TypeVar
 
 from evoring.evaluate import weights
 from evoring.evaluate.trial import discard_trial, has_a_trial
@@ -12,6 +13,7 @@ from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.model.search import ProblemSettings
 from evoring.optimize import task
 from evoring.optimize.methods import randomness
+from evoring.optimize.methods.thrift import Thrift
 from evoring.optimize.problem import FunctionProblem
 from evoring.optimize.resuming import absences, undeclared
 from evoring.optimize.resuming.additions import Additions
@@ -19,13 +21,15 @@ from evoring.optimize.resuming.reads import TRIES, Reads
 from evoring.optimize.shipping import packing
 from evoring.optimize.shipping.doubts import Doubts
 
+T = TypeVar("T")
+
 
 class CallersProblem(FunctionProblem):
     def __init__(self) -> None:
         self._task = given = task.inherited or packing.unpack()
         super().__init__(given.function, given.space)
         self.identity = given.identity
-        self._doubts = Doubts(given.scratch)
+        self._doubts, self._thrift = Doubts(given.scratch), Thrift(True) if given.is_timed else None
         self._reads: Reads | None = None
         self._additions: Additions | None = None
         self._children = given.children or self._children
@@ -52,16 +56,16 @@ class CallersProblem(FunctionProblem):
             if settings.noisy:
                 self._additions = Additions(*call, (*settings.inputs, *settings.outputs))
 
-    def _call(self, structure: Structure, tries: int = 1) -> Result:
+    def _watching(self, call: Callable[[], T], objects: list[object], tries: int = 1) -> T:
         if not self._reads:
-            return super()._call(structure)
+            return super()._watching(call, objects)
         self._reads.begin()
         for name in self._task.variables:
             audit.note_variable(name)
         if self._additions:
             self._additions.begin()
         try:
-            result = super()._call(structure)
+            result = super()._watching(call, objects)
         except BaseException:
             if self._counts(self._reads, tries):
                 raise
@@ -69,7 +73,7 @@ class CallersProblem(FunctionProblem):
             if self._counts(self._reads, tries):
                 return result
         weights.job.show_life()  # each try has the whole timeout
-        return self._call(structure, tries + 1)
+        return self._watching(call, objects, tries + 1)
 
     def _counts(self, reads: Reads, tries: int) -> bool:
         """Only a repeat shows whether it was the function that read changed data. A trial would resume instead."""
@@ -98,9 +102,23 @@ class CallersProblem(FunctionProblem):
             raise
         finally:
             self._task.flush()
+        return self.evaluate(structure, parents) if self._has_drawn_alike() else result
+
+    def _evaluate_batch(self, structures: list[Structure], parents: Sequence[Sequence[Candidate]]) -> list[Any]:
+        """If it fails, its structures come again alone, and raise any doubt then."""
+        self._doubts.note(structures[0])
+        try:
+            outcomes = super()._evaluate_batch(structures, parents)
+        finally:
+            self._task.flush()
+        return self._evaluate_batch(structures, parents) if self._has_drawn_alike() else outcomes
+
+    def _has_drawn_alike(self) -> bool:
+        if not self._untried:
+            return False
         untried, self._untried = self._untried, []
         drawn_from = [index for index, state in untried if generators.state_of(self._task.generators[index]) != state]
         for index in drawn_from:  # every evaluator's first draw is the same, which would hide the noise
             self._is_drawn_from[index] = True
             generators.reseed(self._task.generators[index])
-        return self.evaluate(structure, parents) if drawn_from else result
+        return bool(drawn_from)

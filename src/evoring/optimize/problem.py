@@ -1,8 +1,10 @@
 """A function and a space as a problem that a ring can search."""
 
+import binascii
 import math
 import os
 import pkgutil
+import time
 from argparse import Namespace
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from dataclasses import is_dataclass
@@ -11,7 +13,7 @@ from numbers import Real
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -24,32 +26,42 @@ from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.generations import Distribution, is_a_generation
 from evoring.model.search import ProblemSettings
+from evoring.optimize.batches import Batched
 from evoring.optimize.methods.blackboard import Blackboard
 from evoring.optimize.methods.choice import continuous_axes, method_for
 from evoring.optimize.methods.gradient import Gradient
 from evoring.optimize.methods.portfolio import Portfolio
 from evoring.optimize.methods.surrogate import Array
+from evoring.optimize.methods.thrift import Thrift
 from evoring.optimize.methods.tradeoffs import TradeOffs, losses_of
 from evoring.optimize.space import Space
-from evoring.optimize.spaces.arrays import SINGLE, LargeArrays, Recipe, SmallArray
+from evoring.optimize.spaces.arrays import DOUBLE, SINGLE, LargeArrays, Recipe, SmallArray
 from evoring.optimize.spaces.encoding import Encoding
 from evoring.optimize.spaces.mutations import Mutations
+
+T = TypeVar("T")
 
 EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
 MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead
 SLOTS = 4096
 LEAST_STANDINGS = 10
+BROODS = 8
 REMEMBERED_POINTS, REMEMBERED_NUMBERS = 2048, 1_000_000
 
 
 class FunctionProblem:
     """`function` and `space` are the objects themselves or, in a search file, their names as "module:name"."""
 
+    takes_lazy_parents = True
+
     def __init__(self, function: str | Callable[[Structure], float | Result], space: Space, version: str = "") -> None:
         self._function = _named(function)
         if not callable(self._function):
             raise InvalidInput(f"{function} is not a function")
-        self._encoding = Encoding(_named(space))
+        self._space = _named(space)
+        self._encoding = Encoding(self._space)
+        self._thrift: Thrift | None = None  # unless evaluations are counted, and so every child is worth a model
+        self._broods: dict[str, list[Structure]] = {}  # by the id of an island's best
         self._operators = TradeOffs(self._encoding.axes)
         self._signs: tuple[float, ...] = ()
         self._sign = -1.0
@@ -73,6 +85,9 @@ class FunctionProblem:
 
     def use_settings(self, settings: ProblemSettings) -> None:
         self._signs, self._sign = settings.signs, settings.sign
+        if settings.batch:
+            self._function, self._thrift = Batched(self._function, self._space, self._spend), Thrift(False)
+            self.evaluate_batch = self._evaluate_batch
         if (method := method_for(self._encoding, settings)) in ("gradient", "cma"):
             self.distribution = self._gradient
             self._gradient.is_noisy = settings.noisy
@@ -103,10 +118,17 @@ class FunctionProblem:
             return self._mutant(large, parents[0], rng)
         if point := self._from_rungs(rng):
             return self._encoding.decode(point)
+        is_plain = self._thrift and len(parents) > 2 and not self._thrift.wants_the_model
+        if is_plain and (brood := self._broods.get(parents[2].id)):
+            return brood.pop()
         members = parents[2:] or parents  # the best first
         if (members[0].objectives or members[0].niche) and not members[0].violation:
             return self._encoding.decode(self._trade_off(parents, np.random.default_rng(rng.getrandbits(64))).tolist())
         points, losses = self._points_of(members), losses_of(members)
+        if self._thrift and not members[0].violation:
+            self._thrift.note_losses(losses if losses[0] == self._loss(members[0]) else -losses)
+        if is_plain:
+            return self._new_brood(members[0].id, points, rng).pop()
         slot = int(os.environ.get(SLOT, 0)) % len(self._children)
         is_early = max(len(members), self._children[slot]) < EARLY_MEMBERS
         self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
@@ -123,6 +145,17 @@ class FunctionProblem:
             return structure
         return self._encoding.decode(operator(points, losses, generator).tolist())
 
+    def _new_brood(self, best: str, members: Array, rng: Random) -> list[Structure]:
+        points, root = self._operators.brood(members, np.random.default_rng(rng.getrandbits(64))), self._encoding.root
+        if len(self._broods) > BROODS:
+            self._broods.clear()
+        if isinstance(root, SmallArray):
+            rows = (root.from_unit(points) + 0.0).astype(DOUBLE)
+            self._broods[best] = [binascii.b2a_base64(each, newline=False).decode() for each in rows]
+        else:
+            self._broods[best] = list(map(root.decode, points.tolist()))
+        return self._broods[best]
+
     def _mutant(self, large: LargeArrays, parent: Candidate, rng: Random) -> Structure:
         """No model learns so many numbers. Now and then, another parameter changes too."""
         point = [rng.random() if math.isnan(each) else each for each in self._encoding.encode(parent.structure)]
@@ -138,11 +171,7 @@ class FunctionProblem:
                 result = self._call(structure)
         finally:
             trial.share_the_seed("")
-        if result.files is not None or len(result.weights):
-            raise InvalidInput(
-                "the weights of a result are the space's large arrays, so the function can add no others"
-            )
-        return replace(result, weights=weights)
+        return _with_arrays(result, weights)
 
     def _weights_of(self, large: LargeArrays, structure: Structure, parents: Sequence[Candidate]) -> bytes:
         """A parent with this very structure is its own earlier result."""
@@ -170,12 +199,36 @@ class FunctionProblem:
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         if large := self._encoding.large:
             return self._with_large_arrays(large, structure, parents)
-        result = None
+        result, began = None, time.monotonic()
         try:
             return (result := self._call(structure))
         finally:
-            if self._blackboard:
+            if self._thrift:
+                self._thrift.note_evaluations(1, time.monotonic() - began)
+            if self._blackboard and not (self._thrift and not self._thrift.wants_the_model):
                 self._blackboard.post(structure_id(structure), self._loss(result) if result else math.inf)
+
+    def _evaluate_batch(self, structures: list[Structure], parents: Sequence[Sequence[Candidate]]) -> list[Any]:
+        """Only children come in batches, so all are in the space."""
+        encoding, began, arrays = self._encoding, time.monotonic(), list[bytes]()
+        if large := encoding.large:
+            arrays = [self._weights_of(large, *each) for each in zip(structures, parents, strict=True)]
+            trial.share_the_seed("")
+
+        def values() -> Any:
+            if isinstance(root := encoding.root, SmallArray):
+                numbers = np.frombuffer(bytearray().join(map(binascii.a2b_base64, structures)), DOUBLE)
+                return numbers.reshape(len(structures), *root.space.shape)
+            return list(map(encoding.value, structures, arrays or [b""] * len(structures)))
+
+        objects = {id(each): each for structure in structures for each in encoding.mutable_objects(structure)}
+        outcomes: list[Any] = self._watching(lambda: self._function.many(values()), list(objects.values()))
+        assert self._thrift
+        self._thrift.note_evaluations(len(structures), time.monotonic() - began)
+        for at, weights in enumerate(arrays):
+            if not isinstance(outcomes[at], Exception):
+                outcomes[at] = _with_arrays(result_of(outcomes[at]), weights)
+        return outcomes
 
     def _loss(self, result: Result | Candidate) -> float:
         """A result has not been checked yet."""
@@ -186,11 +239,15 @@ class FunctionProblem:
 
     def _call(self, structure: Structure) -> Result:
         self._encoding.encode(structure)  # a client may submit anything
-        if not (objects := self._encoding.mutable_objects(structure)):
-            return result_of(self._function(self._encoding.value(structure)), self._spend)
+        objects = self._encoding.mutable_objects(structure)
+        return self._watching(lambda: result_of(self._function(self._encoding.value(structure)), self._spend), objects)
+
+    def _watching(self, call: Callable[[], T], objects: list[object]) -> T:
+        if not objects:
+            return call()
         self._mutations.watch(objects)
         try:
-            return result_of(self._function(self._encoding.value(structure)), self._spend)
+            return call()
         finally:
             self.is_spent |= self._mutations.has_changed(objects)
 
@@ -235,6 +292,12 @@ def result_of(outcome: Any, spend: Callable[[], None] = lambda: None) -> Result:
     result = outcome if isinstance(outcome, Result) else Result(outcome)
     fitness: Any = result.fitness
     return replace(result, fitness=fitness.item()) if getattr(fitness, "ndim", None) == 0 else result
+
+
+def _with_arrays(result: Result, weights: bytes) -> Result:
+    if result.files is not None or len(result.weights):
+        raise InvalidInput("the weights of a result are the space's large arrays, so the function can add no others")
+    return replace(result, weights=weights)
 
 
 def _arrays_in(value: Any, name: str) -> Iterator[tuple[str, Any]]:

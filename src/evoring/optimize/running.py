@@ -23,6 +23,7 @@ from evoring.model import errors
 from evoring.model.candidate import Candidate, Structure, fitness_of
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private
+from evoring.optimize.batches import Batched
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
 from evoring.optimize.resuming import additions, undeclared
@@ -166,10 +167,11 @@ class Running:
         with forking.NO_FORK:
             from evoring.optimize.problem import result_of
 
-        surroundings = Surroundings()
+        surroundings, task = Surroundings(), self._task
+        function = Batched(task.function, task.space) if task.is_batched else task.function
         try:
             os.environ.update(self._variables | variables)
-            fitness = fitness_of(result_of(self._task.function(value)))
+            fitness = fitness_of(result_of(function(value)))
         except Exception:
             return None
         finally:

@@ -17,6 +17,8 @@ class Task:
     identity: dict[str, str]
     noisy: bool
     scratch: Path  # private, and gone after the call
+    is_batched: bool = False  # the function takes many points
+    is_timed: bool = False  # no budget counts its evaluations
     must_declare: bool = False  # it is noisy and has no `inputs`, so it may start no program
     variables: list[str] = field(default_factory=list)  # declared ones, which it may read in any way
     flush: Callable[[], None] = field(default=lambda: None)  # after each evaluation

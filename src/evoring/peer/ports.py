@@ -124,6 +124,7 @@ class Evaluator(Protocol):
     timeout_s: float  # for one job; a new value also holds for those that have begun
     rescores: bool  # whether the problem has `rescore`
     has_distribution: bool  # likewise; see `model.generations`
+    batch: int  # how many evaluations of one order the problem makes in one call; 0: it has no `evaluate_batch`
     has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
 
     @property

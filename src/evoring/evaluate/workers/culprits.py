@@ -42,6 +42,7 @@ class Culprits:
         self._has_news = bool(kept.under_way or kept.reached)
         self._crashed = _recent(kept.crashed | kept.under_way)
         self._held: dict[int, Evaluate] = {}
+        self._behind: list[Job] | None = []  # children that wait for the first submits, which may be a call's points
         self._under_way: dict[int, Attempt] = {}
         self._reached = kept.reached
         self._steps: dict[Attempt, float] = {}  # of those under way
@@ -49,7 +50,10 @@ class Culprits:
         self._releasing: asyncio.Task[None] | None = None
 
     def hold(self, job: Job) -> bool:
-        """Whether it is a submit. That is posted, or failed, in a moment."""
+        """Whether it is a submit, or behind one. That is posted, or failed, in a moment."""
+        if self._held and self._behind is not None and isinstance(job, Evaluate) and not job.urgent:
+            self._behind.append(job)
+            return True
         if not isinstance(job, Evaluate) or not job.urgent or job.parents[0]:
             return False
         self._held[job.job] = job
@@ -57,7 +61,13 @@ class Culprits:
         return True
 
     def withdraw(self, is_unwanted: Callable[[Job], bool]) -> list[Job]:
+        self._let_children_go()
         return [self._held.pop(job.job) for job in list(self._held.values()) if is_unwanted(job)]
+
+    def _let_children_go(self) -> None:
+        if behind := self._behind:
+            self.post(behind)
+        self._behind = None
 
     def end(self, job: int) -> None:
         if attempt := self._under_way.pop(job, None):
@@ -79,6 +89,7 @@ class Culprits:
 
     def close(self) -> None:
         self._held.clear()
+        self._behind = None
         self.excuse()
 
     def news(self) -> Attempts | None:
@@ -100,6 +111,8 @@ class Culprits:
             await self._written()
             if jobs := [self._held.pop(number) for number in numbers if number in self._held]:
                 self.post(jobs)
+            self._let_children_go()
+        self._let_children_go()
 
     def _beginners(self) -> Iterator[int]:
         """None overtakes a last attempt, which would never be alone otherwise."""

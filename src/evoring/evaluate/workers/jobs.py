@@ -20,6 +20,8 @@ from evoring.evaluate.workers.arena import Arena, Block
 from evoring.evaluate.workers.parents import ParentStore
 from evoring.peer.orders import Breed, Evaluate, Job
 
+PARTS = 8  # of a batch that has failed
+
 _encode = msgspec.msgpack.Encoder().encode
 _flatten = itertools.chain.from_iterable
 
@@ -43,6 +45,7 @@ class _Posted(msgspec.Struct, gc=False):
 class JobQueue:
     def __init__(self, workers: int) -> None:
         self.pending: dict[int, _Posted] = {}  # by job
+        self.batch = 0  # the most that one call of the problem scores, if that is not each by itself
         self.arena = Arena()
         self.board: Block = self.arena.put(bytes(protocol.BOARD_BYTES))
         board = self.arena.segments.view(self.board)
@@ -130,8 +133,17 @@ class JobQueue:
             self.post(rest + self.withdraw(lambda order: True))
 
     def post_singly(self, orders: Iterable[Job]) -> None:
-        """Children that have turned out slow, and that all workers should share."""
-        self.post(part(order, range(job, job + 1)) for order in orders for job in order.jobs)
+        """Children that have turned out slow, and that all workers should share. A batch is only cut into parts."""
+        for order in orders:
+            jobs = order.jobs
+            size = -(-len(jobs) // PARTS) if self.batch and isinstance(order, Evaluate) else 1
+            for start in range(0, len(jobs), size):
+                self._post(part(order, jobs[start : start + size]))
+        self.flush()
+
+    def is_in_a_batch(self, job: int) -> bool:
+        posted = self.pending.get(job)
+        return bool(self.batch and posted and isinstance(posted.order, Evaluate) and posted.unanswered > 1)
 
     def withdraw(self, is_unwanted: Callable[[Job], bool]) -> list[Job]:
         """Those that no worker had taken."""

@@ -95,6 +95,7 @@ class WorkerPool:
         self._slots = [Slot(process, common) for process in loaded]
         self.first_worker = self._slots[0].requests
         self.rescores, self.has_distribution = loaded[0].loaded.rescores, loaded[0].loaded.has_distribution
+        self.batch = self._queue.batch = loaded[0].loaded.batch
         self.draw = Draws(check, [(slot.requests, partial(getattr, slot, "is_ready")) for slot in self._slots]).make
         self.has_passed = check.has_passed if check else asyncio.Event()
         self._check = check

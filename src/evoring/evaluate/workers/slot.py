@@ -412,7 +412,10 @@ class Slot:
             self._check.complain(failure)
         self.outcomes.sentence(is_guilty=False)
         is_from_outside = (ending or "").startswith(FROM_OUTSIDE) and not (overdue or self._has_notice)
-        if is_from_outside and failure.job in self._queue.pending:
+        if self._queue.is_in_a_batch(failure.job) and not self._has_notice:  # nothing shows which is to blame
+            self.outcomes.barren_starts = 0
+            self._queue.post_singly(self._queue.take_back(self._process.words[protocol.ORDER]))
+        elif is_from_outside and failure.job in self._queue.pending:
             self.outcomes.note_kill(failure, self._process.words[protocol.ORDER], self._process.trial.has_advanced)
         else:
             self.outcomes.fail(failure)

@@ -15,13 +15,14 @@ from typing import NoReturn
 
 import msgspec
 
-from evoring.evaluate import problem, protocol
+from evoring.evaluate import batches, problem, protocol
 from evoring.evaluate.project.contents import family
 from evoring.evaluate.trial import note_signal
 from evoring.evaluate.trials.provenance import repeating
 from evoring.evaluate.watch.inputs import Inputs
 from evoring.evaluate.watch.working_folder import Kind
 from evoring.evaluate.workers import nursery, sharing
+from evoring.evaluate.workers.batch_worker import BatchWorker
 from evoring.evaluate.workers.channel import Channel, read_settings
 from evoring.evaluate.workers.leaks import resident_bytes
 from evoring.evaluate.workers.server import Request, Server
@@ -164,9 +165,10 @@ def _load_and_work(server: Server | None, request: Request, settings: ProblemSet
     channel = Channel(*request.descriptors[2:])
     rescores, origin = hasattr(loaded, "rescore"), (inputs.snapshot, inputs.code)
     samples = isinstance(getattr(loaded, "distribution", None), Distribution)
-    channel.tell(protocol.Loaded(identity, fingerprints, rescores, os.getpid(), shared_bytes, *origin, samples))
+    batch = batches.size_for(loaded, settings.batch)
+    channel.tell(protocol.Loaded(identity, fingerprints, rescores, os.getpid(), shared_bytes, *origin, samples, batch))
     gc.freeze()
-    Worker(channel, loaded, inputs, writers, settings).work()
+    (BatchWorker if batch else Worker)(channel, loaded, inputs, writers, settings).work()
 
 
 def _leave_signals_to_the_peer() -> None:

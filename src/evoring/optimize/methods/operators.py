@@ -57,6 +57,21 @@ class Operators:
             trials = ranked(np.vstack([trials[:TRIALS], self._trials(trials[:TRIALS], rng)]))
         return trials[:1].ravel()
 
+    def brood(self, members: Array, rng: Generator) -> Array:
+        """Many children at once, without the model. Each takes a hundredth of the time."""
+        donors, known = self._filled(members, rng), set(_keys(members))
+        trials = self._trials(donors, rng)
+        is_known = np.array([key in known for key in _keys(self._masked(trials))])
+        rows = np.flatnonzero(is_known | (rng.random(len(trials)) < MUTANT_SHARE))
+        mutants = donors[(len(donors) * rng.random(len(rows)) ** 8).astype(int)]
+        axes = (rng.random(mutants.shape) * ~np.isnan(self._masked(mutants))).argmax(1)
+        least = 1 / np.where(self._levels[axes], self._levels[axes], np.inf)
+        steps = np.maximum(10 ** rng.uniform(-3, -0.7, len(rows)), least) * rng.choice((-1, 1), len(rows))
+        is_anew, moved = self._unordered[axes] | (rng.random(len(rows)) < 0.5), (np.arange(len(rows)), axes)
+        mutants[moved] = np.where(is_anew, rng.random(len(rows)), mutants[moved] + steps)
+        trials[rows] = self._snapped(mutants)
+        return trials
+
     def choose(self, points: Array, losses: Array, rng: Generator) -> Array:
         """As `breed`, by Bayesian optimization, which takes ten times as long and needs fewer evaluations."""
         if len(self._levels) <= bayesian.MOST_AXES and losses[0] != losses[-1]:

@@ -72,7 +72,7 @@ class Breeder:
         self._suspects = Suspects(ctx, state, replicator, failures, self._claimant)
         self._breeding = Breeding(ctx, state, pace, repeats, failures)
         self.sampler = self._breeding.sampler
-        pace.samples_ahead = self.sampler.ahead
+        pace.samples_ahead, pace.batch = self.sampler.ahead, evaluator.batch
         self._evaluating = evaluating = Evaluations(ctx, state, replicator)
         self._passing_on = PassingOn(
             ctx, evaluator, state, replicator, failures, evaluating, pace, wake, self._takes_work
@@ -284,18 +284,28 @@ class Breeder:
     def _order_evaluations(self, room: float) -> list[Job]:
         if not self._evaluating.unordered:
             return []
-        return [*self._evaluating.order(self._pace.evaluations_per_order(room))]
+        size, unordered = self._pace.evaluations_per_order(room), self._evaluating.unordered
+        # A batch waits to be filled while more children are coming, or no evaluator is idle.
+        are_coming = self._breeding.jobs or self._claimed > len(self._evaluating)
+        is_busy = len(self._evaluating) - len(unordered) % size > (self.slots - 1) * size
+        count = len(unordered) - len(unordered) % size * bool(self._pace.batch and room > 0 and (are_coming or is_busy))
+        self._evaluating.unordered, rest = unordered[:count], unordered[count:]
+        orders, self._evaluating.unordered = self._evaluating.order(size), rest
+        return [*orders]
 
     def _order_retries(self, room: float) -> list[Job]:
         """Each has an order to itself, as it may well fail again."""
         state, failures = self._state, self.failures
         if self._repeats.stuck and not self._evaluating:
             failures.retry(self._evaluator.works)
+        if self._pace.batch and not failures.due:
+            return []
+        orders = self._order_evaluations(0) if self._pace.batch else []
         while failures.due and self._claimed < room:
             waiting = failures.due.pop()
             if waiting.id not in state.children and state.to_retry.retries_of(waiting.id) is not None:
                 self._evaluating.unordered.append(state.add_child(waiting, ()))
-        return self._order_evaluations(0)
+        return [*orders, *self._evaluating.order(1)] if self._evaluating.unordered else orders
 
     def _send(self, orders: list[Job]) -> None:
         self._claimant.send()

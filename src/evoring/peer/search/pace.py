@@ -29,6 +29,8 @@ ORDERS_AHEAD = 3  # for each evaluator, if the children suffice
 HAND_OVER_S = 0.0005  # from an evaluator's end of one child until it has the next, but for breeding and the claim
 HAND_OVER_PER_SLOT_S = 25e-6
 IDLE_SLOTS = 0.05  # that may wait for fresh children, on average
+BATCHES_BYTES = 16_000_000  # in place of MAX_AHEAD_BYTES
+NO_MODEL_S = 0.6e-3  # for breeding and evaluation
 LEAST_S = 1e-4  # that a job counts as taking
 
 
@@ -36,6 +38,7 @@ class Pace:
     def __init__(self, ctx: Context, islands: Islands, slots: int, claim_s: Callable[[], float]) -> None:
         self._claim_s = claim_s
         self.slots = slots
+        self.batch = 0  # the evaluator's
         self.structure_bytes = 1  # the largest so far
         self.samples_ahead: Callable[[], int] = int  # as in `Sampler.ahead`
         self._ctx = ctx
@@ -68,6 +71,8 @@ class Pace:
         So they do in a small search with a model, to which a child that has waited for an evaluation is worth little.
         """
         slots, cost_s = self.slots, self._evaluation_s[True] if has_parents else self.cost_s
+        if self.batch:  # one for each evaluator, and one that is being bred
+            return max(min(self.batch * (slots + 1), BATCHES_BYTES // self.structure_bytes), 2 * slots)
         if samples := self.samples_ahead():
             most = slots + math.ceil(slots * min(LOW_S / self._evaluation_s[True], MAX_AHEAD_JOBS))
             return max(min(samples, most), slots + max(AHEAD_JOBS, slots // 4))
@@ -76,7 +81,8 @@ class Pace:
         jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS))
         if cost_s >= ORDER_S and jobs > (fresh := self._fresh(cost_s)):
             jobs = fresh + int((jobs - fresh) * (1 - self._islands.wide_share) ** 4)
-        jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
+        if not self._has_dropped_its_model(cost_s):
+            jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
         most = 8 * slots + len(self._islands.slots) // 4
         if jobs > most and cost_s < ORDER_S:
             most = max(most, int(STALE_SHARE * self._islands.turnover()))
@@ -87,6 +93,13 @@ class Pace:
         between = self.slots * (self._claim_s() + HAND_OVER_S + self.slots * HAND_OVER_PER_SLOT_S) / cost_s
         return self.slots + (0 if between < IDLE_SLOTS else 1 + math.ceil(AHEAD_BATCHES * between))
 
+    def _has_dropped_its_model(self, cost_s: float) -> bool:
+        """As `minimize` does where that does not pay. Its children then need no fresh parents."""
+        run = self._ctx.run
+        return (
+            cost_s + self._breeding_s[True] < NO_MODEL_S and run.problem.is_a_call and not run.stop.counts_evaluations
+        )
+
     def most_breeding(self, has_parents: bool) -> int:
         return math.ceil(self.slots * max(1.0, BREEDING_AHEAD_S / self._breeding_s[has_parents]))
 
@@ -96,6 +109,8 @@ class Pace:
 
     def evaluations_per_order(self, room: float) -> int:
         """`room` is how many children may be under way, so orders shrink to one as a budget runs out."""
+        if self.batch:
+            return min(self.batch, math.ceil(room / self.slots)) if room > 0 else self.batch
         return max(1, int(self._order_s(room) / self.cost_s))
 
     def children_per_order(self, has_parents: bool, room: float) -> int:

@@ -214,6 +214,7 @@ class Evaluator:
         self.check, self.installation, self.log = checked.check, checked.installation, checked.log
         self.problem = _Installed(problem, self.installation)
         self.has_distribution, self.rescores = hasattr(self.problem, "distribution"), hasattr(self.problem, "rescore")
+        self.batch = 0
         self.unlogged = _Installed(checked.unlogged, self.installation)
         self.tolerance, self.sign = checked.settings.tolerance, checked.settings.sign
         self.settings, self.peer = checked.settings, checked.peer
