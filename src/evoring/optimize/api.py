@@ -93,8 +93,7 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         "es" is an evolution strategy with one distribution for all workers, and "islands" breeds from populations.
         By default the space and `noisy` decide, and the call says how.
     batch
-        The function gets up to so many points at once, and returns as many results: a list, or an array of numbers.
-        A space that is one `Array` arrives stacked along a first axis, and any other as a list.
+        The function gets up to so many points, stacked if the space is one `Array`, and returns as many results.
     objectives
         Names for the 2 to 4 numbers that the function returns, or a dict of each name's "minimize" or "maximize".
         The result then has a `front`; `best`, `top` and the stop rules go by the first.
@@ -104,12 +103,9 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         The sides of a grid. Each `Result` names its `niche`, and the result's `niches` has the best of each.
     dir
         The search's folder. By default, one under runs/ that is named after the function and the space.
-    workers
-        How many evaluations run at once, each in its own process. By default, as many as fill the cores.
-    threads
-        Of BLAS and OpenMP, in each worker. Default: 1.
-    peers
-        How many peers share the workers, in a new folder. Default: 1.
+    workers, threads, peers
+        How many evaluations run at once, each in its own process; by default, as many as fill the cores.
+        The threads of BLAS and OpenMP in each (1), and how many peers share them in a new folder (1).
     timeout_s
         An evaluation that takes longer, since its start or its last report, fails. Default: 600.
     gpus
