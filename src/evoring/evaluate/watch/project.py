@@ -16,7 +16,14 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from evoring.evaluate.project.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of, state_of
+from evoring.evaluate.project.contents import (
+    State,
+    file_clock_ns,
+    held_by_family,
+    is_an_idle_journal,
+    some_of,
+    state_of,
+)
 from evoring.evaluate.project.plan import Plan
 from evoring.evaluate.project.privacy import lack_in_words
 from evoring.evaluate.watch import audit, ledger
@@ -125,16 +132,20 @@ class Project(WorkingFolder):
                 call.between, call.read_between = self._activity.between, self._activity.read_between
                 call.idle_since_ns = self._activity.ended_ns
                 audit.begin_call(file_clock_ns())
-                self._streak.call, self._streak.programs = call if self._may_begin_a_streak else None, ended_programs()
+                self._streak.begin(call, self._held_in_a_streak())
                 self._call = call
                 return
 
-    @property
-    def _may_begin_a_streak(self) -> bool:
-        """Whether the judgement of a call that touches nothing, and meets no event, would do nothing."""
-        if self.runs_programs or self._held or self._may_be_first or self._preparations.are_watched:
-            return False
-        return self._takes_turns is False and self._pins.is_settled
+    def _held_in_a_streak(self) -> dict[str, State] | None:
+        """None unless the judgement of a call that touches nothing, and meets no event, would do nothing."""
+        if self.runs_programs or self._may_be_first or self._preparations.are_watched or self._takes_turns is not False:
+            return None
+        held, tree = self._held, self._tree
+        if not self._pins.is_settled or (held and (tree.switched or any(name.endswith("-wal") for name in held))):
+            return None
+        notes = {tree.path_of(name): self._ledger.note_on(name) for name in held if name in tree.entries}
+        sound = {path: note.state for path, note in notes.items() if note.role and note.is_sound and note.state}
+        return sound if len(sound) == len(notes) else None
 
     @contextmanager
     def _waiting(self) -> Iterator[None]:

@@ -1,4 +1,4 @@
-"""Calls that touch nothing, while nothing happens in the project, are watched as one long call.
+"""Calls that touch nothing new, while nothing happens in the project, are watched as one long call.
 
 They share one record and keep the folder's lock, so each pays only for a look at inotify. A call that ends the streak
 is judged in full, as if it had begun a moment earlier. See journal/streaks.md.
@@ -7,7 +7,7 @@ is judged in full, as if it had begun a moment earlier. See journal/streaks.md.
 import resource
 import time
 
-from evoring.evaluate.project.contents import file_clock_ns
+from evoring.evaluate.project.contents import State, file_clock_ns, state_of
 from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.activity import Activity
 from evoring.evaluate.watch.calls import Call
@@ -28,13 +28,20 @@ class Streak:
         self.call: Call | None = None  # the shared record. Whoever learns of a touch clears it
         self.is_fresh = False  # the next call may begin with no `renew`
         self.programs = 0  # `ended_programs` as the call began
+        self._held: dict[str, State] = {}
         self._activity, self._turns = activity, turns
+
+    def begin(self, call: Call, held: dict[str, State] | None) -> None:
+        """`held` are the states that the files must keep which the problem holds open. None: there is no streak."""
+        self.call, self._held, self.programs = None if held is None else call, held or {}, ended_programs()
 
     def goes_on(self) -> bool:
         """At the end of a call. The look comes before the flag, which is set before any event is taken."""
         activity, call = self._activity, self.call
         if call is None or activity.poll(0) or activity.has_news or ended_programs() != self.programs:
             return False
+        if self._held and list(map(state_of, self._held)) != list(self._held.values()):
+            return False  # a write through a mapping makes no event
         age_ns = time.time_ns() - call.began_ns
         self.is_fresh = 0 <= age_ns < FRESH_NS
         return age_ns < _SLOW_NS
