@@ -11,6 +11,7 @@ import os
 import random
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import uvloop
@@ -28,6 +29,7 @@ from tests.host.support import a_run
 # Seconds an evaluation, bytes of weights, evaluations in an order, orders in a round.
 CASES = {"quick": (0.0, 100, 70, 20), "single": (0.0, 100, 1, 350), "cold": (0.05, 25_000, 1, 28)}
 CASES["logs"] = CASES["quick"]  # each evaluation appends to a log in the project
+CASES["fresh"] = (0.05, 100, 0, 28)  # each child is bred once the last has been evaluated
 PROBLEM = """
 from time import thread_time
 from evoring import Result
@@ -63,7 +65,7 @@ def cpu_s(pid):
 
 async def one_round(pool, members, together, orders, numbers):
     """Gives the last figure of the problem's own."""
-    own_s, at_once = 0.0, 7 if together == 1 else 1
+    own_s, at_once, together = 0.0, 7 if together == 1 else 1, together or 1
     for _ in range(orders // at_once):
         parents = [tuple(random.sample(members, 2)) for _ in range(together * at_once * 10 // 7)]
         pool.submit([Breed(first := next(numbers), first, parents)])
@@ -91,15 +93,16 @@ async def measure(name, home):
     options = {"cost_s": cost_s, "size": size, "logs": name == "logs"}
     settings = ProblemSettings("burner:Burner", options=options, directory=str(project))
     members = [seal(os.urandom(16), b'{"kind":"gru"}', (), Result(0, os.urandom(size))) for _ in range(800)]
-    numbers, figures, own_s = itertools.count(1000, 1000), [], 0.0
+    numbers, figures, loops, own_s = itertools.count(1000, 1000), [], [], 0.0
     with contextlib.closing(Workspace(run := with_snapshot(a_run(problem=settings)))) as workspace:
         process = WorkerProcess(run.problem, workspace.environment)
         with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), home / "spool")) as pool:
             for _ in range(7 if cost_s else 100):
-                before_s = cpu_s(pool.first_pid) - own_s
+                before_s, loop_s, count = cpu_s(pool.first_pid) - own_s, time.thread_time(), (together or 1) * orders
                 own_s = await one_round(pool, members, together, orders, numbers)
-                figures.append((cpu_s(pool.first_pid) - own_s - before_s) / (together * orders))
-    print(f"{name:6} {min(figures[1:]) * 1e6:5.1f} us of the worker's for each evaluation", flush=True)
+                figures.append((cpu_s(pool.first_pid) - own_s - before_s) / count)
+                loops.append((time.thread_time() - loop_s) / count)
+    print(f"{name:6} {min(figures[1:]) * 1e6:5.1f} us of the worker's, {min(loops) * 1e6:.1f} of the pool's")
 
 
 if __name__ == "__main__":

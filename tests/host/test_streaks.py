@@ -80,15 +80,18 @@ async def test_another_gets_its_turn_during_a_streak(home, is_busy):
         os.close(turns.descriptor)
 
 
-MAPS = "import mmap; self.data = mmap.mmap(os.open('a', 0), 0, prot=1); self.own = open('../project/own', 'w+')"
+MAPS = "import mmap; self.data = mmap.mmap(os.open('a', 0), 0, prot=1); self.own = open('own', 'w+')"
 
 
 @pytest.mark.parametrize("is_mapped", [False, True], ids=["write", "mapping"])
 @on_uvloop
 async def test_data_that_stays_mapped_ends_no_streak_until_it_is_edited(home, is_mapped):
-    with (home / "a").open("r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as mapping:
-        with a_pool(home, f"{MAPS}; {COUNTS}") as pool:
-            await in_a_streak(pool)
-            assert await outcome(pool, "self.data[:]") == 1
-            (mapping if is_mapped else file).write(b"2")
-            assert is_held_for("a", await outcome(pool, "self.data[:]"))
+    with (
+        (home / "a").open("r+b", buffering=0) as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        a_pool(home, f"{MAPS}; {COUNTS}") as pool,
+    ):
+        await in_a_streak(pool)
+        assert await outcome(pool, "self.data[:]") == 1
+        (mapping if is_mapped else file).write(b"2")
+        assert is_held_for("a", await outcome(pool, "self.data[:]"))
