@@ -56,8 +56,9 @@ def with_a_fatal_child(monkeypatch, **settings):
     return watch(calm(peers=3, islands=islands, duration_s=60), look, 0.1, OneFatalChild()), deaths
 
 
-def test_a_child_that_takes_its_peer_down_before_it_is_saved_does_so_only_once(monkeypatch):
-    run, (peer,) = with_a_fatal_child(monkeypatch)
+def test_a_wide_child_that_takes_its_peer_down_is_dropped_or_given_up(monkeypatch):
+    run, (peer, *later) = with_a_fatal_child(monkeypatch)
+    assert later == [peer] * len(later) and len(later) < 6
     restarted_at = events(run, "restart", peer)[-1].time
     assert sum(each.peer == peer and each.end > restarted_at for each in run.history.all(Evaluation)) > 40
 

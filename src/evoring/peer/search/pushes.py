@@ -89,7 +89,8 @@ class Pushes:
 
     def _has_room_for(self, peer: int) -> bool:
         ctx = self._ctx
-        return not (ctx.health.has_poor_link(peer) or (self._crossing.is_doubtful and ctx.is_remote(peer)))
+        is_slow = ctx.health.has_poor_link(peer) or not ctx.members.is_prompt(peer)
+        return not (is_slow or (self._crossing.is_doubtful and ctx.is_remote(peer)))
 
     def _pass_time(self, wide: WideIsland) -> None:
         passed_s, self._counted_at = now() - self._counted_at, now()

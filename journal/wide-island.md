@@ -1,0 +1,89 @@
+# The wide island
+
+## The problem
+
+0.5.0 kept 600 cores busy, and found an answer no sooner than a plain GA on 8. On an NK landscape with evaluations of 0.8 s it took 366, 230 and 139 s on 8, 64 and 600 cores. A central steady-state GA took 112, 47 and 22 s.
+Goodput could not show that, so `studies.answer` now measures the time until a client reads a target. It charges 1 ms for breeding, crashes 3% of the peers a minute, and judges a noisy run by its winner's true loss.
+
+There were two causes. A peer bred about five evaluations ahead, so every parent was stale. And a gain reached other peers through the archive and random draws, which takes seconds, while at 600 cores the best changes many times a second.
+
+The central GA pays for its speed on deceptive problems. In the model below it needs 2,373 s for symbolic regression (`formula`) on 64 cores, where 0.5.0's islands need 428. So the aim was its speed with our islands' breadth, and no setting to choose between them.
+
+## The design
+
+| Part | Rule |
+|---|---|
+| Replica | Each peer holds the best 16 results that it has made or heard of |
+| Parents | Two tournaments of 8 among those |
+| Pushes | A result is pushed to all if its rank is below the credit, which grows by at most 28 pushes or 36 KB a second and falls with every push of any peer. A lead over the best is a negative rank |
+| Share | m² / (m² + 0.15²), where the momentum m sums the gains of the best score. Each is divided by a failed child's median loss, counts at most 1, and fades with the fifth power of the run's age |
+| Queue | None while the share is high, unless claims are slow. 0.5.0's queue returns as (1 − share)⁴ |
+| Separation | Own wide results are saved on the open island. The second island takes over the open one's former job, and sees nothing of the wide line |
+
+## What was tried
+
+Most options were first run in a C++ model of the policy, with the same problems, since it is a thousand times as fast as the simulator. Its figures are geometric means of seconds, over 12 to 32 seeds, and four times as many on `formula` and traps.
+On those two, a difference under 25% means little. The model is not kept: it shares no code with the peers, and the simulator's figures below are the ones that count.
+
+### Where the wide results are saved
+
+They must be on a saved island, or a restart would lack results that it claims to have. The simplest place is the open island, beside everything else.
+
+| In the model | `formula`, 64 | 600 | Traps, 64 | 600 |
+|---|---|---|---|---|
+| 0.5.0 | 428 | 79 | 779 | 258 |
+| On every peer's open island | 1,048 | 126 | 913 | 198 |
+| Only on those of the open groups | 518 | 55 | 1,026 | 208 |
+| Kept apart | 388 | 42 | 852 | 144 |
+
+Once the wide line is on the open island, the sheltered islands are judged against it, and are restarted before they have had their chance. So it is kept apart.
+A fifth saved island would have changed the stored shape, and the memory by a quarter. Instead the islands moved up by one role, which leaves two sheltered ones of the default four. That cost nothing that the model could show.
+
+### Who gets the children
+
+| In the model, 64 cores | `maxsat` | `route` | `formula` | Traps |
+|---|---|---|---|---|
+| 0.5.0 | 234 | 722 | 432 | 782 |
+| Always the wide island | 50 | 166 | 2,362 | 4,679 |
+| Others get 0.75 × 2h / (2h + p), for the median loss h and the progress p of the last third | 71 | 272 | 388 | 852 |
+| 0.9 / (1 + (p / 0.3 h)²) | 58 | 188 | 290 | 652 |
+| The same, with p against the progress of the last 70% in place of h | 54 | 185 | 287 | 627 |
+| Momentum | 55 | 193 | 316 | 754 |
+
+The first rule was too gentle in both directions. On `route` nearly every child is much worse, so p / h stays near 0.5 while the search does well; on `formula` it falls to 0.1. A steep rule between those serves both.
+Comparing progress with earlier progress needs no h, but a loss that shrinks by a steady factor would look like a stall. Both need the history of the best score. Momentum is three numbers, which are saved with the island.
+A newcomer starts with none, or it would take its own first results for gains, and a fleet of spot machines would never leave a plateau.
+
+Taking half of the second parents from the other islands during a stall changed nothing (373 against 290 on `formula`, 647 against 652 on traps).
+
+### The queue
+
+Stale children are an accident that helps on deceptive problems: with no queue at all, `formula` on 8 cores took 5,911 s, against 3,889 with one. Two queues, one for each kind of child, would have needed a dispatcher in the peer.
+One queue that returns with the stall took 4,618 s. It also makes a plateau of weeks as cheap as it was.
+
+A worker breeds as well as evaluates, so a child cannot be bred "shortly before" a worker comes free. Either the worker waits for the claim, or two spare children go round. It waits while that idles under a twentieth of one evaluator, by Little's law on the measured time of a claim.
+The first claims of a ring take 0.13 s, as their owners are still starting, and kept the spares for the first 10 s of a 25 s search. They are not counted.
+
+### Forgetting
+
+An earlier prototype let entries expire after 128 children, but for the best. Without expiry the model took 164 s on `route` against 193, 939 against 1,118 on a long `maxsat`, and 295 against 249 on a long `nk`.
+That is a tie, and a replica without expiry merges in any order, so nothing expires. The exception is a best that the ring never lists, as it has failed its repeat. Only its finder hears of that, so the others drop it after a minute.
+
+### Which results are pushed
+
+| In the model, 600 cores | `nk` | `ellipsoid` | `maxsat` | `route` |
+|---|---|---|---|---|
+| Small results | 22 | 19 | 26 | 56 |
+| The same, with no rank for a lead | 23 | 21 | 26 | 60 |
+| 25 KB, with no rank for a lead | 79 | 80 | 68 | 135 |
+| 25 KB, 4 ranks for a usual gain | 40 | 32 | 43 | 68 |
+| 25 KB, 12 ranks | 39 | 30 | 33 | 68 |
+
+After the first two rows the lead looked useless, and was taken out. That was wrong: with 1.5 pushes a second, the first new best to arrive takes the credit, and it is seldom a large one. Half as many pushes of small results cost 10 to 25%. A replica of 16 was as good as one of 32, or better.
+
+### Saving a wide child
+
+Its parents are other peers' results, so saving them with each commit would send them to three successors: 75 KB/s from a peer of one core, at 25 KB. The first version left young wide children out of the saved state.
+That lost finished results, since a restart takes a spooled job for counted if the state does not name it. The checker caught it at once, in a dozen tests. Now the child is always named, and its parents follow if it outlasts one commit.
+
+A child that takes its machine down in its first seconds is therefore dropped, where it used to be tried six times.
