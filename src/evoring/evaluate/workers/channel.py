@@ -94,6 +94,7 @@ class Channel:
             try:
                 del self._outgoing[: self.stream.send(self._outgoing, socket.MSG_DONTWAIT)]
             except BlockingIOError:
+                self.words[FLUSHES] += 1
                 self.ring()
                 self.before_waiting()
                 self._writable.poll()
@@ -126,6 +127,7 @@ class Taker:
         self._readable = select.poll()
         self._readable.register(channel.stream, select.POLLIN)
         self._pipes = [io.FileIO(each) for each in socket.recv_fds(channel.doorbell, 1, 3)[1]]
+        self._priorities = {self._pipes[each].fileno(): each for each in (URGENT, BREEDS)}
         for pipe in self._pipes:
             os.set_inheritable(pipe.fileno(), False)
             self._readable.register(pipe, select.POLLIN)
@@ -158,8 +160,9 @@ class Taker:
                 self._ring()
 
     def wait(self) -> None:
-        self._readable.poll()
-        self._seen = [-1, -1]  # a ticket comes before its count
+        for descriptor, _ in self._readable.poll():
+            if (priority := self._priorities.get(descriptor)) is not None:
+                self._seen[priority] = -1  # a ticket comes before its count
 
     def may_begin(self, job: int) -> bool:
         """One that is not the first of its order.

@@ -23,6 +23,7 @@ from evoring.peer.orders import Breed, Evaluate, Job
 PARTS = 8  # of a batch that has failed
 
 _encode = msgspec.msgpack.Encoder().encode
+_PRIORITIES, _UNTIL_FULL = (URGENT, BREEDS, EVALUATIONS), contextlib.suppress(BlockingIOError)
 _flatten = itertools.chain.from_iterable
 
 
@@ -50,7 +51,7 @@ class JobQueue:
         self.board: Block = self.arena.put(bytes(protocol.BOARD_BYTES))
         board = self.arena.segments.view(self.board)
         self._posted, self._figures = board.cast("q"), board.cast("d")
-        self._pipes = [os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC) for _ in (URGENT, BREEDS, EVALUATIONS)]
+        self._pipes = [os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC) for _ in _PRIORITIES]
         self.readers = [reader for reader, _ in self._pipes]
         self._unwritten = [bytearray() for _ in self._pipes]
         self._orders: dict[int, _Posted] = {}  # by number
@@ -77,12 +78,12 @@ class JobQueue:
 
     def flush(self) -> None:
         """A pipe holds some thousands of tickets. The rest wait here."""
-        for priority, tickets in enumerate(self._unwritten):
-            if tickets:
-                with contextlib.suppress(BlockingIOError):
-                    while tickets:
-                        del tickets[: os.write(self._pipes[priority][1], tickets[: select.PIPE_BUF])]
-                self._posted[priority] = self._evaluations if priority == EVALUATIONS else self._posted[priority] + 1
+        for priority in itertools.compress(_PRIORITIES, self._unwritten):
+            tickets = self._unwritten[priority]
+            with _UNTIL_FULL:
+                while tickets:
+                    del tickets[: os.write(self._pipes[priority][1], tickets[: select.PIPE_BUF])]
+            self._posted[priority] = self._evaluations if priority == EVALUATIONS else self._posted[priority] + 1
 
     def is_open(self, order_number: int) -> bool:
         """Whether any of its jobs lacks an outcome."""

@@ -245,7 +245,7 @@ class Slot:
 
     def _on_doorbell(self) -> None:
         self._process.answer_doorbell()
-        self._collect()
+        self.collect_if_any(protocol.ROWS_WRITTEN)
         self._pool.collect_all()
         if self._process.hung_up or self._load_error or self._leaving:
             self._replace()
