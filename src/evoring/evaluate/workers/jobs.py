@@ -172,7 +172,7 @@ class JobQueue:
     def _post(self, order: Job) -> None:
         if self._parents.is_full:
             self._parents.keep_only(_flatten(_flatten(each.order.parents for each in self._orders.values())))
-        parents = list(map(len, order.parents)), self._parents.names(_flatten(order.parents))
+        parents = list(map(len, order.parents)), self._parents.names_of(order.parents)
         if isinstance(order, Breed):
             priority, content = BREEDS, _encode((order.job, hex(order.seed), *parents))
         else:

@@ -1,9 +1,10 @@
 """The parents that orders name. The ring process writes each to the arena once, and a worker decodes it once."""
 
+import itertools
 import re
 import struct
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from evoring.evaluate.problem import Parent
 from evoring.evaluate.workers.arena import Arena, Block, Segments
@@ -32,6 +33,17 @@ class ParentStore:
     def is_full(self) -> bool:
         return self._room_bytes < 0
 
+    def names_of(self, families: Sequence[Sequence[Record]]) -> bytes:
+        """Behind their first two, the children of an island have the same parents."""
+        if len(families[0]) <= 2:
+            return self.names(itertools.chain.from_iterable(families))
+        parts, best, names = list[bytes](), families[0][:0], b""
+        for family in families:
+            if (rest := family[2:]) != best:
+                best, names = rest, self.names(rest)
+            parts += self.names(family[:2]), names
+        return b"".join(parts)
+
     def names(self, records: Iterable[Record]) -> bytes:
         known = self._names.get
         return b"".join([known(record.digest or record.ref) or self._add(record) for record in records])
@@ -58,10 +70,18 @@ class ParentCache:
         self._cache: OrderedDict[bytes, Parent] = OrderedDict()
         self._cached, self._room_bytes = self._cache.get, CACHE_BYTES
         self._last = b"", 0, 0
+        self._best: tuple[bytes, list[Parent]] = b"", []  # the names behind the first two, in the last long family
 
     def get(self, names: bytes, start: int, stop: int) -> list[Parent]:
         """Those whose names lie between two offsets."""
         self._last = names, start, stop
+        if stop <= (middle := start + 2 * NAME_BYTES):
+            return self._named(names, start, stop)
+        if (rest := names[middle:stop]) != self._best[0]:
+            self._best = rest, self._named(names, middle, stop)
+        return self._named(names, start, middle) + self._best[1]
+
+    def _named(self, names: bytes, start: int, stop: int) -> list[Parent]:
         found = list(map(self._cached, keys := _keys_in(names, start, stop)))
         if None in found:
             fields = _NAME.iter_unpack(names[start:stop])

@@ -23,7 +23,7 @@ from evoring.peer import inventory
 from evoring.peer.island_replication.manifest import Head
 from evoring.peer.orders import Spooled
 from evoring.peer.ports import DiskDamaged
-from evoring.peer.search.unsaved import count_of, counting, made_since
+from evoring.peer.search.unsaved import count_of, counting
 from evoring.peer.storage import meta, schema
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
@@ -31,7 +31,7 @@ from evoring.peer.termination import progress
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.progress import progress_of
 from evoring.results.seal.seal import Seal
-from evoring.results.seal.spools import held_records, trusted_outcomes
+from evoring.results.seal.spools import held_records, unsaved_in
 
 T = TypeVar("T")
 
@@ -91,7 +91,7 @@ class Folders:
         found = [(list[Spooled](), Path())]
         for folder in folders:
             with self._reading_spool(folder):
-                found.append((made_since(head, trusted_outcomes(folder)) or [], folder))
+                found.append((unsaved_in(folder, head), folder))
         return max(found, key=lambda each: len(each[0]))
 
     @contextmanager

@@ -1,22 +1,40 @@
 """What stopped peers have only in their spools. The readers of their folders take it in as a resume would."""
 
+import os
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from evoring.evaluate.checks.memory import recall_or_raise
 from evoring.evaluate.checks.state import Passes, Standing
+from evoring.evaluate.project.contents import state_of
 from evoring.evaluate.protocol import Raised, Scored
 from evoring.evaluate.workers.replies import spooled
 from evoring.evaluate.workers.spool import Spool, Stalled
 from evoring.host.folder import SPOOL
 from evoring.model.errors import Unsure, cannot_read
 from evoring.model.record import Record
+from evoring.peer.island_replication.manifest import Head
 from evoring.peer.orders import Spooled
+from evoring.peer.search.unsaved import made_since
+
+_unsaved: dict[Path, tuple[object, list[Spooled]]] = {}  # by folder, with the state in which it was read
 
 
 def trusted_outcomes(folder: Path) -> list[Spooled]:
     """A machine that was refused, or whose check was cut short, has none."""
     return list(map(spooled, _entries(folder, Standing.PASSED)))
+
+
+def unsaved_in(folder: Path, head: Head) -> list[Spooled]:
+    """A quick search leaves some 100,000 entries, and one call reads its folder several times."""
+    key = None
+    with suppress(OSError):  # reading says what is wrong
+        files = [(each.name, state_of(each.path), each.inode()) for each in os.scandir(folder / SPOOL)]
+        key = head, sorted(files), recall_or_raise(folder, Passes).standing
+    if key is None or _unsaved.get(folder, (None,))[0] != key:
+        _unsaved[folder] = key, made_since(head, trusted_outcomes(folder)) or []
+    return _unsaved[folder][1]
 
 
 def held_records(folders: Sequence[Path]) -> Iterator[Record]:
