@@ -789,6 +789,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
+- [Nuisances of `minimize`: a passing error, LightGBM's threads, leaked folders, and more](nuisances-of-minimize.md)
 - [A peer with 192 quick evaluators did a fraction of its work](wide-peer-is-slow.md)
 - [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md) (partly open)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
@@ -843,4 +844,3 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The checker excused more than the guarantees do](checker-excused-too-much.md) (partly open)
 - [The checker raised false alarms about replaced zones and full disks](false-alarms-of-zones-and-full-disks.md)
 - [Simulated loss outlasted its fault](simulated-loss-outlasts-its-fault.md)
-- [Nuisances of `minimize`: a passing error, LightGBM's threads, leaked folders, and more](nuisances-of-minimize.md)

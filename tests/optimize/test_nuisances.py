@@ -169,3 +169,17 @@ def test_the_fingerprint_of_modules_that_import_each_other_by_name_is_not_cubic(
         exec(path.read_text(), vars(module))
     prints = Watched(lambda x: __import__("link0").f(x), {}).prints
     assert f"the code of link{count - 1}.f" in prints.sure and len(passes) < 5 * count
+
+
+def test_a_training_finishes_although_no_process_lives_for_both_a_record_s_repeat_and_the_reference():
+    def loss(x):
+        if "EVORING_TRIALS" in os.environ:
+            (evoring.trial().dir / "weights").touch()
+            with open(f"life-{(peer := os.environ['EVORING_PEER_PID'])}", "a") as life:
+                if life.write("x") and life.tell() > 1 and len(list(Path().glob("life-*"))) < 5:
+                    os.kill(int(peer), signal.SIGKILL)
+                    signal.pause()
+        return x
+
+    minimize(loss, Float(0, 1), evaluations=1, workers=1, version="1", **QUIET)
+    assert len(list(Path().glob("life-*"))) < 5

@@ -216,6 +216,9 @@ class WorkerPool:
         try:
             workers = [slot.requests.with_own_drafts(each) for slot, each in zip(others, drafts, strict=True)]
             reproducers, is_alone = [slot.requests for slot in finders], len(others) == 1 and others == finders
+            is_own = any(each.id in slot.outcomes.recent for each in found for slot in slots)
+            if self._check.state.samples.are_resumable and not is_own:  # no process may live for two trainings
+                reproducers, is_alone = [], False
             found = await records.repeat_records(self._check, reproducers, workers, bests, is_alone)
         finally:
             for each, record in zip(drafts, found, strict=False):
