@@ -42,6 +42,7 @@ def peer(
     local: Annotated[bool, Parameter(show=False)] = False,  # given by `run` and `minimize`
     gathered: Annotated[Path | None, Parameter(show=False)] = None,  # likewise
     resting: Annotated[Path | None, Parameter(show=False)] = None,  # likewise
+    handover: Annotated[str, Parameter(show=False)] = "",  # from the process that `up` has just stopped
     left_status: Annotated[int, Parameter(show=False)] = 0,  # a launcher cannot count on the disk to tell it
 ) -> None:
     """Run one peer in the foreground.
@@ -85,7 +86,7 @@ def peer(
     options = replace(options, join=join, last_seen=seen, machine=machine, zone=zone_label(zone), is_local=local)
     options = replace(options, evaluators=evaluators, first_slot=first_slot, gathered=gathered, resting=resting)
     options = replace(options, fence=partial(exit_if_taken_over, data.absolute()) if left_status else None)
-    _run_and_exit(load_run(run_file), exiting.applied_to(options), old, left_status)
+    _run_and_exit(load_run(run_file), exiting.applied_to(replace(options, handover=handover)), old, left_status)
 
 
 def _run_and_exit(run: Run, options: PeerOptions, old: Path | None, left_status: int) -> None:

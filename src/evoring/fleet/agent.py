@@ -13,6 +13,7 @@ A later release's `down` talks to this, so its requests may only gain fields.
 import fcntl
 import importlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -27,6 +28,7 @@ import msgspec
 
 from evoring.fleet.bootstrap import BUILDS, serve
 from evoring.host.folder import refuse_later_format
+from evoring.launch import handovers
 from evoring.launch.fetching import require_what_is_not_sent
 from evoring.launch.folder import RingFolder
 from evoring.launch.slot import Slot
@@ -38,6 +40,8 @@ INVITATION = Path("project/invitation.toml")
 RECORD, LOCK, LOG = map(Path, ("launcher.json", "launcher.lock", "launcher.log"))
 GRACE_S = 25.0  # a launcher gives its peers 20
 LOOK_S = 0.05
+CRASHES = 3
+_CRASH = re.compile(r"exited with code \d+ \(see (.*)\); starting")
 LOG_BYTES = 1024 * 1024
 # A build that cannot import these must not stop one that runs.
 MODULES = "cli.join", "cli.peer", "host.lifetime", "web.server", "evaluate.workers.worker"
@@ -53,6 +57,7 @@ class Agent:
         self._ring = RingFolder(Path("ring").absolute())
         self._child: subprocess.Popen[bytes] | None = None
         self._log_start = 0
+        self._handovers: dict[str, str] = {}
 
     def check(self, invitation: str, variables: dict[str, str]) -> str | None:
         """Raises EvoringError if this build cannot run here. Gives what runs now: empty if unknown, None if nothing."""
@@ -66,9 +71,10 @@ class Agent:
             refuse_later_format(data)
         return _recorded().setup if _is_launcher_alive() or self._ring.any_running() else None
 
-    def stop(self) -> bool:
-        """Whether anything ran. Raises Unsure if a peer has not confirmed a save. The launcher may have been killed."""
+    def stop(self) -> str | None:
+        """Why a peer may not have saved, if so, or None if nothing ran. The launcher may have been killed."""
         slots = [Slot(self._ring, peer, (0, 0), 0.0) for peer in self._ring.all_whereabouts()]
+        tokens = {slot.peer: handovers.watching(slot.data) for slot in slots}
         running = [slot for slot in slots if slot.pid()]
 
         def has_ended() -> bool:
@@ -83,15 +89,14 @@ class Agent:
                     slot.signal(number)
 
         if has_ended():
-            return False
+            return None
         send(signal.SIGTERM, signal.SIGCONT)
         _wait(has_ended, GRACE_S)
         killed = [slot for slot in running if slot.pid()]
         send(signal.SIGKILL)
         _wait(has_ended, GRACE_S)
-        if failure := unsaved(running, killed):
-            raise failure
-        return True
+        self._handovers = {str(peer): token() for peer, token in tokens.items()}
+        return str(unsaved(running, killed) or "")
 
     def start(self, setup: str, options: list[str]) -> None:
         """Unless a launcher runs. A new one takes over the peers that a killed one has left."""
@@ -106,6 +111,7 @@ class Agent:
         command = sys.executable, "-P", "-m", "evoring", "join", INVITATION.absolute(), "--dir", self._ring.path
         variables = {name: each for name, each in os.environ.items() if not name.startswith(("PYTHON", "SSH_"))}
         variables["PATH"] = f"{build}/bin:{os.environ.get('PATH', os.defpath)}"
+        variables[handovers.VARIABLE] = msgspec.json.encode(self._handovers).decode()
         with LOCK.open("ab") as lock, LOG.open("ab") as log:
             fcntl.flock(lock, fcntl.LOCK_EX)
             self._log_start = log.tell()
@@ -124,15 +130,19 @@ class Agent:
                 shutil.rmtree(other, ignore_errors=True)
 
     def look(self) -> dict[str, Any]:
-        """The addresses of the peers that run, and the launcher's last words."""
+        """The addresses of the peers that run, the launcher's last words, and why it is in vain to wait, if it is."""
         is_alive, places = _is_launcher_alive(), self._ring.all_whereabouts().items()
         with LOG.open("rb") as log:
             log.seek(max(self._log_start, log.seek(0, os.SEEK_END) - 4000))
             words = log.read().decode(errors="replace").strip()
+        fault = "" if is_alive else words.rpartition("evoring: ")[2] or "its launcher has ended"
+        if is_alive and self._child and len(logs := _CRASH.findall(words)) >= CRASHES:
+            last = Path(logs[-1]).read_bytes()[-1000:].decode(errors="replace").strip(" \n+-|").rpartition("\n")[2]
+            fault = f"its peer keeps ending, and is started again (see {logs[-1]}): {last.strip(' |')}"
         return {
-            "is_alive": is_alive,
+            "fault": fault,
             "http": [where.http for peer, where in places if self._ring.is_running(peer)],
-            "last_words": words.rpartition("evoring: ")[2] if not is_alive else words.rpartition("\n")[2],
+            "last_words": words.rpartition("\n")[2],
         }
 
 

@@ -94,7 +94,9 @@ class Rollout:
         with _uninterrupted():
             if outdated:
                 self._tell(f"Restarting {len(outdated)} of the hosts with the new build or settings.")
-                self._each(lambda each: each.ask("stop"), outdated)
+                doubts = self._each(lambda each: each.ask("stop"), outdated)
+                for each in filter(doubts.get, outdated):
+                    self._tell(f"{each.host.name}: {doubts[each]}")
             self._each(self._send_the_update)
             self._each(lambda each: each.ask("start", setup=setups[each], options=[*self._options(each), *joins]))
 
@@ -104,8 +106,9 @@ class Rollout:
 
     def bring_down(self) -> None:
         def stop(session: Session) -> None:
-            has_run = session.call("attach", build="") and session.ask("stop")
-            self._tell(f"{session.host.name}: {'saved and stopped' if has_run else 'was not running'}")
+            if doubt := session.ask("stop") if session.call("attach", build="") else None:
+                raise Unsure(doubt)
+            self._tell(f"{session.host.name}: {'was not running' if doubt is None else 'saved and stopped'}")
 
         self._each(stop)
 
@@ -131,8 +134,8 @@ class Rollout:
     def _look(self, session: Session) -> tuple[str, str]:
         """An address that answers, if any, and what the host is waited for, if anything."""
         found = session.ask("look")
-        if not found["is_alive"]:
-            raise Unsure(found["last_words"] or "its launcher has ended")
+        if found["fault"]:
+            raise Unsure(found["fault"])
         for http in found["http"][:1]:
             try:
                 with Client(self._run, http, timeout_s=ANSWER_S) as client:

@@ -44,7 +44,7 @@ class DataFolder:
         self.path = path.absolute()
         self.real_path = os.path.realpath(path)
         self.is_fresh = True
-        self.is_old = False  # only an earlier release has used it
+        self.is_old = False  # `claim` will raise its format, for good
         self.peer = peer  # if none is given, the last that the folder has had
         self.ids = frozenset(() if peer is None else (peer,))  # all that it has had
         self.marks: set[str] = set()  # all that it has shown to this process

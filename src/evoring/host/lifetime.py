@@ -27,6 +27,7 @@ from evoring.host.bundles.port import FileBundles
 from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
+from evoring.host.handover import Handovers
 from evoring.host.history.folder import HISTORY
 from evoring.host.history.log import HistoryLog
 from evoring.host.lingering import Lingering, detain_until_gathered
@@ -108,6 +109,7 @@ class Lifetime:
             loop.set_exception_handler(self._on_bug)
             held.enter_context(watch_threads())
             folder = self._setup.folder
+            handovers = held.enter_context(Handovers(self._options.handover, folder.path, self._log))
             disk = self._new_disk()
             held.push_async_callback(disk.close)
             bundles = FileBundles(folder.path / BUNDLES, network)
@@ -117,11 +119,7 @@ class Lifetime:
             check, pool, culprits = await self._open_evaluators(network, bundles, held)
             history = HistoryLog(folder.path / HISTORY, HISTORY_COPIES * self._run.history.disk_mb * 1e6)
             held.callback(history.close)
-            # The ring gives one id to each seat, so no two live peers may share one.
-            host = self._setup.endpoint.advertised.host
-            seat, unnamed = (
-                repr((socket.gethostname(), each, host, folder.real_path)) for each in (network.host, host)
-            )
+            seat, unnamed = map(self._seat_at, (network.host, self._setup.endpoint.advertised.host))
             http = Address(*self._setup.http.getsockname()[:2])
             is_on_own_host = http.is_wildcard or http.host == parse_address(network.address).host
             served_at = f":{http.port}" if is_on_own_host else str(http)
@@ -152,9 +150,13 @@ class Lifetime:
                 self._run, folder.peer, ports, self._options.join, partial(rescue, source_of(folder, self._run))
             )
             self._log("listening", peers=network.address, clients=str(http))
-            await self._serve(peer, network, check, pool)
+            await handovers.around(peer, self._serve(peer, network, check, pool))
             disk.require_in_place()
             return peer.has_left
+
+    def _seat_at(self, machine: str) -> str:
+        """The ring gives one id to each seat, so no two live peers may share one."""
+        return repr((socket.gethostname(), machine, self._setup.endpoint.advertised.host, self._setup.folder.real_path))
 
     def _new_disk(self) -> ThreadedDisk:
         folder = self._setup.folder

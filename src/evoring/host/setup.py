@@ -48,6 +48,7 @@ class PeerOptions:
     leave_within_s: float = 0.0  # after SIGTERM; 0: it stays a member
     finish_within_s: float = 0.0  # after SIGTERM, for the evaluations that are running
     resting: Path | None = None  # while this file exists, the peer begins no children
+    handover: str = ""  # see `host/handover.py`
     fence: Callable[[], None] | None = None  # ends the process if its folder is no longer the peer's. It blocks
 
 

@@ -11,6 +11,7 @@ from typing import BinaryIO
 from msgspec.structs import replace
 
 from evoring.host.folder import EVENTS
+from evoring.launch import handovers
 from evoring.launch.addresses import address, port_of, reserve
 from evoring.launch.folder import PeerName, RingFolder, Whereabouts, boot_id, lock_file
 from evoring.launch.output import Output
@@ -73,6 +74,7 @@ class Slot:
         folder, log = self._folder, self._folder.log(self.peer)
         self.output = Output(log, self.data / EVENTS)
         id = self.peer if isinstance(self.peer, int) else None
+        options += handovers.options_for(self.peer)
         command = PeerCommand(folder.run_file, id, self.data, self.where.listen, self.where.http, join, options)
         self.child = spawn(command, log, keep_fds=[lock.fileno()])
         folder.record(self.peer, replace(self.where, pid=self.child.pid))

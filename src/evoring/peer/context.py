@@ -51,7 +51,7 @@ class Context:
         self.revised_at = (
             -math.inf
         )  # when this peer learnt of its revision (`reconfiguration/command.py`), by `monotonic`
-        self._monotonic = ports.monotonic
+        self.monotonic = ports.monotonic
         self.health = Health()
         self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng, ports.monotonic)
         self.bundles = Fetcher(ports.bundles, self.members, self.rpc, self.store, self.tasks, self.session)
@@ -73,7 +73,7 @@ class Context:
 
     def _note_revision(self, last: Config, config: Config) -> None:
         if (config.commands, config.phase) != (last.commands, last.phase):
-            self.revised_at = self._monotonic()
+            self.revised_at = self.monotonic()
 
     def is_remote(self, peer: int) -> bool:
         """Whether it is in another zone."""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from evoring.peer.archive.best_copy import keep_the_best
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.consensus.generations import Offer
+from evoring.peer.consensus.handover import Handover
 from evoring.peer.consensus.run_state import Floor, RunState
 from evoring.peer.healing import note_healing
 from evoring.peer.island_replication import witness
@@ -41,6 +42,7 @@ class Lifecycle:
         self.is_over = asyncio.Event()  # it has left the ring, or has another id
         self.next: Admitted | None = None
         self.stays_a_member = False  # it had notice, and has given up leaving or had no ring to leave
+        self.handed: Handover | None = None
         self._node = node
         self._ctx = node.ctx
         self._admitted = admitted
@@ -229,7 +231,9 @@ class Lifecycle:
         if member := ctx.config.by_id.get(ctx.me):
             seat = node.joining.seat_for_the_row(member, stands_in)
             ctx.members.mine = replace(ctx.members.mine, granted=member.nonce, seat=seat, stands_in=stands_in)
-        if not await until_readable(lambda: node.detector.load(self._is_newcomer)):
+        handed = None if self._admitted or self._disk_was_damaged or node.register.may_be_rolled_back else self.handed
+        succeeds = handed.incarnation if handed else None
+        if not await until_readable(lambda: node.detector.load(self._is_newcomer, succeeds)):
             self.give_way()
             return False
         for part in (node.catalogue, node.archive, node.index, node.progress, node.claims, node.recent):
@@ -240,6 +244,8 @@ class Lifecycle:
             node.register.merge(RunState(floor=Floor(leaders=budget_of(ctx).leaders)))
         ctx.log("boot", life=ctx.session, boot=ctx.members.mine.incarnation, peer=ctx.me)
         ctx.members.merge(self._admitted.rows if self._admitted else ())
+        if handed:
+            handed.take(ctx, node.register)
         if self._is_founder:  # it has promised nothing
             if len(ctx.members.rows) == ctx.members.size:
                 node.detector.joined.set()

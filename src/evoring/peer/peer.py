@@ -6,6 +6,7 @@ from sqlite3 import Connection
 
 from evoring.model.errors import Unsure
 from evoring.model.search import Run
+from evoring.peer.consensus.handover import Handover
 from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.membership.config import Phase
 from evoring.peer.node import Node
@@ -43,6 +44,7 @@ class Peer:
         self._rescue = rescue
         self.finished = asyncio.Event()
         self.has_left = False
+        self.handed: Handover | None = None  # by the process before, if the disk is as that left it
         self.node = Node(run, ANYONE if id is None else id, ports, join)
         self._ports = ports
         self._join = join
@@ -65,6 +67,11 @@ class Peer:
             await self._run_nodes()
         except Replaced as replaced:
             raise Replaced(f"{replaced}. {await self._hand_over_to(replaced.successor)}", replaced.successor) from None
+
+    def handover(self) -> Handover | None:
+        """Once `run` has returned."""
+        node = self.node
+        return None if self.has_left else Handover.of(node.ctx, node.register, node.gossip)
 
     @property
     def _has_time(self) -> bool:
@@ -90,6 +97,7 @@ class Peer:
         goes_on = self._has_time
         while goes_on:
             ctx, lifecycle = self.node.ctx, Lifecycle(self.node, admitted, rebuilt)  # which lets go of the last node
+            lifecycle.handed, self.handed = self.handed, None
             await self._run_node(lifecycle)
             admitted = lifecycle.next
             has_reported = self.node.restart.reporter.latest is not None

@@ -91,15 +91,15 @@ class FailureDetector:
         ctx.rpc.serve(WhereAmI, self._on_where_am_i)
         ctx.rpc.serve(PingFor, lambda request, _: self._reaches(request.row, 1, request.must_store))
 
-    async def load(self, is_newcomer: bool) -> bool:
-        """False if another peer has this id."""
+    async def load(self, is_newcomer: bool, succeeds: int | None = None) -> bool:
+        """False if another peer has this id. It `succeeds` the incarnation that has left it a handover."""
         self._incarnation_on_disk = await self._gossip.load()
         if not is_newcomer and (twin := await self._incumbent()):
             if self.is_another_peer(twin):
                 return False
             message = f"another process runs as peer {self._ctx.me} at {twin.address}, and must exit first"
             raise Replaced(message, twin.address)
-        self._renumber(-1 if is_newcomer else self._incarnation_on_disk)
+        self._renumber(-1 if is_newcomer else self._incarnation_on_disk, succeeds == self._incarnation_on_disk)
         await self._gossip.save()
         return True
 
@@ -319,8 +319,8 @@ class FailureDetector:
         self._renumber(max(row.incarnation, self._members.mine.incarnation))
         self._checking_duplicate = False
 
-    def _renumber(self, above: int) -> None:
-        self._members.renumber(above)
+    def _renumber(self, above: int, by_one: bool = False) -> None:
+        self._members.renumber(above, by_one)
         self._own_incarnations.add(self._members.mine.incarnation)
         if len(self._own_incarnations) > 1:
             self._ctx.log("renumbered", boot=self._members.mine.incarnation)

@@ -58,6 +58,7 @@ class Gossip:
         self._unsent: dict[int, None] = {}
         self._wake = AutoResetEvent()
         self._saved_digest = 0
+        self.saved_incarnations: int | None = None  # their digest
         ctx.rpc.serve(Announce, self._on_announce)
         scatter.subscribe(News, lambda news, _: self._members.merge(news.rows))
         ctx.rpc.serve(AskDigests, lambda *_: self._members.digests)
@@ -71,11 +72,11 @@ class Gossip:
         return next((row.incarnation for row in rows if row.peer == self._ctx.me), 0)
 
     async def save(self, commit_delay_s: float = 0.0, with_downtimes: bool = False) -> bool:
-        digest = self._members.digest
+        digest, incarnations = self._members.digest, self._members.incarnations_digest
         if digest != self._saved_digest or (with_downtimes and len(self._members.alive()) < self._members.size):
             if not await self._ctx.store.put(KEY, self._members.table(), commit_delay_s):
                 return False
-            self._saved_digest = digest
+            self._saved_digest, self.saved_incarnations = digest, incarnations
         return True
 
     def announce(self, row: MemberState) -> None:

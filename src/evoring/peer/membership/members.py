@@ -326,15 +326,15 @@ class Members:
         alive = self.alive() if among is None else list(filter(self.is_alive, among))
         return [peer for peer in self._rng.sample(alive, min(len(alive), count + 1)) if peer != self.me][:count]
 
-    def renumber(self, above: int) -> None:
+    def renumber(self, above: int, by_one: bool = False) -> None:
         """Take an incarnation number higher than `above`, which is -1 for a newcomer.
 
-        The random part keeps two starts from one old disk apart.
+        The random part keeps two starts from one old disk apart. `by_one` is for `consensus/handover.py`.
         """
         incarnation = ((above >> TIE_BREAK_BITS) + 1 << TIE_BREAK_BITS) | self._rng.getrandbits(TIE_BREAK_BITS)
         if above < 0:
             incarnation = MemberState.first(self.config.by_id[self.me], "", "").incarnation
-        self.mine = msgspec.structs.replace(self.mine, incarnation=incarnation, version=0)
+        self.mine = msgspec.structs.replace(self.mine, incarnation=above + 1 if by_one else incarnation, version=0)
         self._replace(self.mine)
 
     def refute(self, verdict: MemberState) -> None:
