@@ -1,8 +1,14 @@
 """The ring remembers what it has evaluated, beyond what fits in memory, and never passes a child over unevaluated."""
 
+import asyncio
+import sqlite3
+from random import Random
+
 import pytest
 
 from evoring.peer.search import claims, grants, known
+from evoring.peer.search.packed import pack
+from evoring.peer.storage import meta, schema
 from evoring.proving.faults import Kill
 from evoring.proving.history import Evaluation
 from tests.peer.fixtures.failures import Small, ran_out, scored, search
@@ -80,3 +86,38 @@ def test_a_late_duplicate_of_a_refused_claim_is_not_granted():
 
     watch(calm(peers=3, duration_s=8), look)
     assert list(map(bool, verdicts)) == [False, True, True, False]
+
+
+def test_a_save_seldom_writes_the_whole_table_and_a_restart_knows_every_id(monkeypatch):
+    monkeypatch.setattr(known, "IN_MEMORY", 1200)
+    schema.create(connection := sqlite3.connect(":memory:"))
+    rng, ids, tables = Random(1), [], set()
+
+    class Store:
+        async def write(self, work, commit_delay_s=0.0):
+            return work(connection)
+
+        async def get(self, key, kind):
+            return meta.get(connection, key, kind)
+
+        read = write
+
+    async def restart():
+        await (table := known.KnownIds(Store())).load()
+        recent = table.recent_among(ids)
+        assert {*recent, *await table.older_among(table.to_look_up(ids))} == set(ids)
+        return table
+
+    async def main():
+        table = known.KnownIds(Store())
+        for turn in range(100):
+            ids.extend(new := [rng.randbytes(16) for _ in range(10 if turn else 1200)])
+            table.add(pack(new))
+            await table.make_room(10)
+            await table.save(0.0, is_last=False)
+            tables.add(connection.execute("SELECT checksum FROM meta WHERE key = ?", (known.KEY,)).fetchone())
+            table = await restart() if turn % 7 == 6 else table
+        assert sum(table.counts_from(0, known.BUCKETS)) == len(ids)
+
+    asyncio.run(main())
+    assert 5 < len(tables) < 20

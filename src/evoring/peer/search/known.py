@@ -24,6 +24,8 @@ from evoring.peer.storage.store import Store
 from evoring.peer.waiting import now
 
 KEY = "known"
+SINCE = "known/since"  # the ids that have come since the table was saved, packed
+WHOLE_EVERY = 12  # the table is saved whole once they are one in so many of the ids in memory
 BUCKETS = 1 << 16
 MARK_BYTES = 6  # a new id is taken for a known one in 1 of 25 runs of a billion
 IN_MEMORY = 200_000  # twice as many are a flood
@@ -61,12 +63,13 @@ def key_of(bucket: int) -> str:
 
 class KnownIds:
     def __init__(self, store: Store) -> None:
-        self.has_forgotten = False
+        self.has_forgotten = self._had_forgotten = False  # the latter is as saved
         self._store = store
         self._recent: dict[int, bytes] = {}
         self._recent_ids = 0
         self._older: dict[int, int] = {}  # by bucket: its count, less the marks in memory
         self._changed = False
+        self._since: bytearray | None = None  # None if the table is to be saved whole
         self._moving = asyncio.Lock()
         self._look_ups: float = LOOK_UPS_SAVED_UP
         self._worth: float = LOOK_UPS_SAVED_UP  # the same account for all ids that are claimed
@@ -92,15 +95,32 @@ class KnownIds:
             self._recent_ids = sum(map(len, self._recent.values())) // MARK_BYTES
             for bucket, count in counts.items():
                 self._set_count(bucket, count)
+            self._since = bytearray()
+            self.add(await self._store.get(SINCE, bytes) or b"")
 
     async def save(self, commit_delay_s: float, is_last: bool) -> None:
-        """A flood is soon moved to disk anyway, so only an exit is worth saving it for."""
-        if self._changed or (is_last and self.is_flooded):
-            recent, counts = dict(self._recent) if is_last or not self.is_flooded else {}, dict(self._older)
+        """A flood is soon moved to disk anyway, so only an exit is worth saving it for.
+
+        A move needs no save: the ids are then both on disk and in the saved table.
+        """
+        if not (self._changed or (is_last and self.is_flooded)):
+            return
+        values: dict[str, object] = {SINCE: bytes(self._since or b"")}
+        if self._since is None or self.is_flooded or self.has_forgotten != self._had_forgotten:
+            is_whole = is_last or not self.is_flooded
+            recent, counts = dict(self._recent) if is_whole else {}, dict(self._older)
             counts |= {bucket: counts.get(bucket, 0) + len(marks) // MARK_BYTES for bucket, marks in recent.items()}
-            self._changed = False
-            if not await self._store.put(KEY, (counts, recent, self.has_forgotten), commit_delay_s):
-                self._changed = True
+            values = {KEY: (counts, recent, self.has_forgotten), SINCE: b""}
+            self._since, self._had_forgotten = bytearray() if is_whole else None, self.has_forgotten
+
+        def write(connection: sqlite3.Connection) -> bool:
+            for key, value in values.items():
+                meta.put(connection, key, value)
+            return True
+
+        self._changed = False
+        if not await self._store.write(write, commit_delay_s):
+            self._changed, self._since = True, None
 
     def counts_from(self, first_bucket: int, buckets: int) -> list[int]:
         span = range(first_bucket, first_bucket + buckets)
@@ -170,6 +190,10 @@ class KnownIds:
                     added -= 1
         self._recent_ids += added
         self._changed |= added > 0
+        if added and self._since is not None:
+            self._since += packed
+            if WHOLE_EVERY * len(self._since) > ID_BYTES * min(self._recent_ids, IN_MEMORY):
+                self._since = None
 
     def merge(self, tails: Tails) -> int:
         """Gives the number of ids that it has added to those in memory."""
@@ -179,7 +203,7 @@ class KnownIds:
             self._recent[bucket] = joined = _join(mine, marks)
             self._recent_ids += (len(joined) - len(mine)) // MARK_BYTES
             self._set_count(bucket, max(self._older.get(bucket, 0) + len(mine) // MARK_BYTES, count))
-            self._changed = True
+            self._changed, self._since = True, None
         return self._recent_ids - before
 
     async def tail(self, bucket: int, lacking: int) -> bytes:

@@ -238,7 +238,7 @@ class Termination:
 
     def _count_the_stall(self) -> None:
         ctx, state, best = self._ctx, self._state, self._register.run_state.best
-        stall, clock, made = self._progress.stall, self._progress.clock, state.vector.current.evaluations
+        stall, clock, made = self._progress.stall, self._progress.clock, state.made
         found = max(state.outbox.highest_score, -math.inf if best else state.islands.violating_merit)
         is_improved = stall.note_scores(best.score if best else -math.inf, found)
         if not is_improved and made > self._counted and ctx.me in ctx.members.positions:
