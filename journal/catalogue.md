@@ -46,6 +46,8 @@ The only escape is an acknowledgement that waits for a peer on every side that a
 
 The witnesses were [random at first](bugs/recover-misses-an-entry-whose-witnesses-went-too.md). They now follow from the config, so `recover` can see that a segment has lost them all, and says so.
 
+The witnesses are told before a submit is answered. So an entry counts if its peer and its holders all fail between the two, although no client was told. No order of the messages avoids both that and a miss. The checker counts only answered submits, and took that for a breach in one random scenario.
+
 Two ids with the same first 8 bytes count as one. Among 800,000 entries that has a chance of 2 in 100 million.
 
 ## Unfound is not lost

@@ -614,3 +614,5 @@ The script of the test on a very narrow link in `test_repairable_acknowledgement
 `test_a_bundle_leaves_one_of_the_two_syncs_for_its_row` counted calls, where the promise is about syncs in a row. A file and its name [take two calls](shared-syncs.md#side-by-side) on any file system that promises nothing more, so only hiding one of them from the count could pass it.
 Two tests replace it. In `test_no_sync_of_a_bundle_waits_for_another_even_on_a_new_disk`, no `fsync` returns until all have begun. `test_a_repaired_bundle_outlasts_a_power_cut_two_syncs_after_it_came` covers the row too, on a database that is never idle. Both fail on the code before.
 Three tests in `test_bundles.py` and `test_group_commit.py` named the old order of syncs. They now demand the same syncs under the name `.syncing`, and two shared ones where they allowed three.
+
+Two set-ups met repeats of records, and neither change has had a second reader. `test_slow_evaluations_give_a_steady_throughput` now runs without repeats: with a record in every wave its true rate fell from 14 to 10 a minute, and the meter followed that. `test_a_record_that_waits_outlives_its_machine_with_its_parents` plants its leap in a new structure only, since it had landed in a repeat. Their limits are the same.

@@ -70,13 +70,44 @@ From the stop to the finish in `test_slow_finish.py`, in seconds:
 
 Twelve more seeds took 18.7 to 27.5 s. The early promise was not measured alone. Both apply only on slow disks. The pins are the acknowledgement (P1), so the index claims nothing early.
 
-## No cheaper rule for small machines
+## Putting repeats off
 
-On 1 × 8 with `--climb`, rounds 1.6 s apart cost the same 14.5% as 0.8 s, since a repeat itself takes two evaluations' time. At 2.4 s they cost 9.4%, and lists stayed exact.
-But there all evaluations end in step. Otherwise a record found just after a round would pass 4 s later, which is 1.6 s after it is due, and lists would not be exact. It also shows each new best later, so it was not kept.
-Leaving out the reference would halve the cost, and miss the wrong machine that repeats exist to find.
+The wide island made a record of nearly every wave, and repeats then took 16% of eight cores. One repeat is two evaluations, and serves for every earlier record, so the only saving is in how late it begins.
 
-One core pays most. At 0.2 s an evaluation, with every result a record, a peer that was cut off made 12 new evaluations in 5 s, of a possible 25.
+Repeats as a share of the evaluations, simulated, on `nk` at 0.8 s with costs from 0.5 to 1.5 times that, for three seeds. They include the one evaluation with which each peer joins.
+
+| Rule | 8 cores | 64 cores |
+|---|---|---|
+| A round each 0.8 s | 15.5 to 16.4% | 3.2 to 3.3% |
+| Each peer names when its records are due, and the hub waits for the first of those | 11.8 to 13.4% | 2.8 to 3.3% |
+| **That, with a grace of 1.5 s** | **6.8 to 7.9%** | **1.4 to 1.8%** |
+
+On 600 cores, one seed, they are 0.32% before and 0.31% after, without the joins: that search ends in 22 s. The seconds to the target differ more between seeds (136 to 152 before and 138 to 165 after, on 8 cores) than the 9% that this saves.
+With `studies.records --climb` and evaluations of 10 s on 8 cores, the second rule left the cost at 15%, but made all lists exact where a third had not been.
+
+- **Deadlines alone did little.** I expected them to halve the cost. But a record is due three of its own evaluations after it was found, and the repeat may wait for a job that is three times as slow. With frequent records, some quick one was always due at once.
+- **The grace is P8's own 5 s.** A poll's list is exact for 3.3 s, so a result had to be copied 1.5 s after it was due, although the next poll comes after 2 s. Now a poll reports how far beyond those 1.5 s the oldest record is, and its list expires so much sooner. Readers then ask for a new poll earlier. A peer with a slow or lossy network does not plan on the grace.
+  My first version forgot a record once it had left the outbox. One that the outbox dropped for better ones, which were not due yet, was then missing from an exact list for 5.4 s. The checker now also demands exact ranks until 2.5 s after a record is due, where it stopped at 1 s.
+- **A later repeat shows the best later.** Repeats of cost c that are P apart delay the answer of a run of T by cT/P + P/2, so the hub spaces them by the root of 2cT, unless a record is due first. A fixed share of 0.25% would have put off every record in a young ring of 64 cores. A record that meets the target, or that a client waits for, is repeated at once.
+
+| Not built | Why |
+|---|---|
+| No reference | It would halve the cost, and miss the wrong machine that repeats exist to find |
+| The reference on whichever worker is free first, which would shorten the wait | Two workers that have gone wrong alike would vouch for each other |
+| Each repeat vouches for the machine, for the next record | That record must be older than the repeat, which takes twice as many repeats |
+| Another machine repeats it, with no reference | Half the cost where it is already small, and no gain on one machine |
+| Repeats only while somebody reads | The first read after a pause would break P8 |
+
+What is left is set by P8: two evaluations in about 3 s, on any ring whose records never cease. With evaluations of minutes the grace is nothing, and it is two in each one or two evaluations' time.
+**One core pays most,** since its repeat fills all three evaluations and cannot be put off: five one-core peers with a record in every wave of 20 s spend a third of their time on repeats.
+
+The same bound keeps two known issues open. A repeat needs the reference, which may be far slower than a quick record. And one worker with three objectives has five evaluations to make where P5 allows three. Neither has a fix on a lone peer.
+
+## Three more faults
+
+- **A machine that went wrong between its reference and the repeat set a false best.** The reference agreed, both repeats then gave the same wrong score, and that took the record's place. A shift in timing made an existing test meet it. A result now takes a record's place only after its worker has reproduced the reference again.
+- **Every adopter of a state repeated its fluke,** and the fluke stayed the best on other islands. Its first repeater now tells all peers. That alone was not enough: the hub gave up on a repeat after three evaluations, and a fluke takes five or six.
+- **A slow first evaluation was made again with every record,** since it stood in for the reference. With one of 12 s among 30 quick ones, `minimize` took 64 s. The second result now stands in if the first took five times as long as most, and the call takes 15 s.
 
 ## Slow functions
 

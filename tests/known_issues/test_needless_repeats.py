@@ -6,11 +6,10 @@ from random import Random
 from evoring import Result
 from evoring.peer.winner import budget
 from evoring.peer.winner.contest import Arm, Contest
-from evoring.proving.faults import Kill, Partition, Retire
+from evoring.proving.faults import Partition
 from evoring.proving.history import Evaluation
 from tests.known_issues.verdict import demand, known
 from tests.peer.fixtures.evaluator_check import Flat, old_run  # noqa: F401
-from tests.peer.watched import events
 
 
 @known("whichever peer is the lowest one up draws a whole baseline, even if it is so only for a moment")
@@ -31,23 +30,6 @@ def test_a_peer_that_is_cut_off_before_there_is_a_baseline_goes_on_searching(rin
 
     assert longest_pause() < 20
     demand((pause := longest_pause(Partition(at_s=10, for_s=10, victims=(2,)))) < 20, pause)
-
-
-@known("each adopter takes over the records that wait in the state, and the hub lets them repeat one after another")
-def test_the_waiting_record_of_a_retired_peer_is_repeated_once(ring):
-    flukes = []
-
-    def error(peer, time, fitness):
-        if flukes or time < 20 or peer != 4:
-            return 0
-        flukes.append(time)
-        return 5
-
-    faults = Kill(at_s=26, victims=(4,), for_s=1000), Retire(at_s=45, victims=(4,))
-    run, _ = ring(error, peers=5, cost_s=5, duration_s=110, faults=faults, problem=Flat())
-    adopters = [each.peer for each in events(run, "record_repeated") if each.fields["fitness"] > 5 and each.peer != 4]
-    assert adopters
-    demand(len(adopters) == 1, adopters)
 
 
 @known("a contest that was dropped counts as held")

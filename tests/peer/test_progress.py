@@ -12,7 +12,7 @@ from evoring.peer.membership.config import Config
 from evoring.peer.termination.progress import ProgressSnapshot, ProgressTable, Sample
 from evoring.proving.faults import FullDisk, Kill, Partition, Pause
 from tests.peer.fixtures.progress import SMALL, Slope, true_rate
-from tests.peer.watched import calm, evolving, watch
+from tests.peer.watched import calm, evolving, watch, without_repeats
 
 SETTLE_S = 15
 FAULTS = {
@@ -85,7 +85,8 @@ def test_neither_a_stale_clock_nor_a_stale_best_gets_into_the_history():
     assert asyncio.run(restart()) == [(10.0, 1.0), (30.0, 2.0), (40.0, 2.0), (50.0, 3.0)]
 
 
-def test_slow_evaluations_give_a_steady_throughput():
+def test_slow_evaluations_give_a_steady_throughput(monkeypatch):
+    without_repeats(monkeypatch)  # or the true rate falls by a third, once every wave has a record
     run, said = observe((), cost_s=20, duration_s=300)
     rates = [told.evaluations_per_minute for time, _, told, _ in said if time > 100]
     assert rates == pytest.approx([true_rate(run, 100, 300)] * len(rates), rel=0.25)

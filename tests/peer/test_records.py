@@ -9,14 +9,18 @@ from msgspec.structs import replace
 
 from evoring import Result
 from evoring.evaluate.checks import records as repeats
+from evoring.evaluate.checks.reproduction import Reproduction
 from evoring.model.search import StopRules
-from evoring.peer.search import records
+from evoring.peer.archive import leaderboard
+from evoring.peer.search import records, repeat_turns
 from evoring.peer.search.state import State
-from evoring.proving.faults import Join
+from evoring.peer.termination import token
+from evoring.proving.faults import Join, Kill, Retire
 from evoring.proving.history import Call, Evaluation, Launch
 from evoring.proving.scenario import Load
+from evoring.proving.sim.evaluator import Logged
 from evoring.proving.workload import Shape
-from tests.peer.fixtures.evaluator_check import Inherits, contributed, evaluations, ring  # noqa: F401
+from tests.peer.fixtures.evaluator_check import Flat, Inherits, contributed, evaluations, old_run, ring  # noqa: F401
 from tests.peer.fixtures.several_records import stopped_during_a_repeat
 from tests.peer.watched import calm, events, evolving, watch
 
@@ -81,13 +85,14 @@ def test_a_fluke_just_above_the_best_gives_way_to_its_true_score(ring, slots):
 @pytest.mark.parametrize("disk", ["intact", "empty"])
 @pytest.mark.parametrize("is_a_fluke", [False, True])
 def test_a_record_that_waits_outlives_its_machine_with_its_parents(ring, disk, is_a_fluke):
-    leaps, seen = [], []
+    leaps, seen, made = [], [], set()
 
     class Leaps(Inherits):
         def evaluate(self, structure, parents):
             result, is_first = super().evaluate(structure, parents), not leaps
-            if is_first and parents and ring.calls[-1][1] > 60:
+            if is_first and parents and ring.calls[-1][1] > 60 and structure not in made:
                 leaps.append(structure)
+            made.add(structure)
             return replace(result, fitness=result.fitness + (structure in leaps and (is_first or not is_a_fluke)))
 
     def kill_the_finder(stage, machines):
@@ -231,3 +236,96 @@ def test_a_saved_record_that_the_best_has_passed_becomes_its_lineages_best(ring)
 
     ring(lambda *_: 0, peers=1, cost_s=2, duration_s=10, look=look)
     assert noted == [True]
+
+
+def test_the_waiting_record_of_a_retired_peer_is_repeated_once(ring):
+    flukes = []
+
+    def error(peer, time, fitness):
+        if flukes or time < 20 or peer != 4:
+            return 0
+        flukes.append(time)
+        return 5
+
+    faults = Kill(at_s=26, victims=(4,), for_s=1000), Retire(at_s=45, victims=(4,))
+    run, _ = ring(error, peers=5, cost_s=5, duration_s=110, faults=faults, problem=Flat())
+    adopters = [each.peer for each in events(run, "record_repeated") if each.fields["fitness"] > 5 and each.peer != 4]
+    assert len(adopters) == 1, adopters
+
+
+def test_a_fluke_leaves_the_islands_of_other_peers(ring):
+    flukes, held = [], []
+
+    def error(peer, time, fitness):
+        flukes.extend([time] * (not flukes and time > 20 and peer == 1))
+        return 5 * (flukes == [time] and peer == 1)
+
+    def look(stage, machines):
+        nodes = evolving(machines).values()
+        for fluke in (each for node in nodes for each in node.outbox.doubted() if each.fitness > 5):
+            for node in nodes:
+                node.migration.take_in(fluke)
+        held.append(sum(node.state.islands.best_score > 5 for node in nodes))
+
+    ring(error, peers=3, cost_s=2, duration_s=40, look=look)
+    assert 3 in held and held[-1] == 0
+
+
+def test_a_slow_records_repeat_waits_for_better_ones_and_lists_stay_exact():
+    run = climb(1, 10.0, slots=8, duration_s=200)
+    tops = [call.exact_to > 0 for call in run.history.all(Call) if call.operation == "top" and 40 < call.begin < 200]
+    assert run.report["P8"].outcome == "kept" and len(tops) > 100 and all(tops)
+
+
+@pytest.mark.parametrize(("counts_the_grace", "outcome"), [(True, "kept"), (False, "breached")])
+def test_frequent_records_use_all_the_time_that_a_list_may_lack_them_and_no_more(
+    monkeypatch, counts_the_grace, outcome
+):
+    """Each passes just before it would be overdue. A list that does not expire sooner for that is found out."""
+    monkeypatch.setattr(repeat_turns, "ROUND_S", 1.4)
+    monkeypatch.setattr(token, "HEARTBEAT_S", 4.0)  # so readers use each list for as long as they may
+    monkeypatch.setattr(leaderboard, "REFRESH_AFTER_S", leaderboard.EXACT_FOR_S)
+    if not counts_the_grace:
+        monkeypatch.setattr(records.Records, "_grace_used_s", lambda _: 0.0)
+    run = climb(1, 0.1, slots=4, duration_s=200)
+    lacking = [each for each in run.report["P8"].breaches if "that lacks" in each.message]
+    assert ("breached" if lacking else "kept") == outcome
+
+
+def test_repeats_take_a_small_share_of_eight_cores_although_every_wave_has_a_record():
+    run = climb(1, 0.8, slots=8, duration_s=120)
+    tops = [call.exact_to > 0 for call in run.history.all(Call) if call.operation == "top" and 15 < call.begin < 120]
+    assert run.report["P8"].outcome == "kept" and len(tops) > 100 and all(tops)
+    assert 0 < 2 * len(events(run, "record_repeated")) < 0.09 * len(run.history.all(Evaluation))
+
+
+@pytest.mark.parametrize("slots", [1, 4])
+def test_a_slow_first_evaluation_is_not_made_again_with_every_record(ring, old_run, monkeypatch, slots):
+    made = Counter()
+
+    class Counted(Climbs):
+        def evaluate(self, structure, parents):
+            made[structure] += 1
+            return Result(structure)
+
+    def cost_s(_, structure):
+        return 20 if structure == next(iter(made), None) or not made else 0.5
+
+    monkeypatch.setattr(Logged, "cost_s", cost_s)
+    run, stopped = ring(lambda *_: 0, peers=1, slots=slots, duration_s=120, problem=Counted())
+    assert not stopped and len(events(run, "record_repeated")) > 10 and next(iter(made.values())) <= 3
+
+
+@pytest.mark.parametrize("slots", [1, 4])
+def test_a_machine_that_goes_wrong_between_the_reference_and_the_repeat_sets_no_record(ring, monkeypatch, slots):
+    again, is_wrong = Reproduction.repeats, []
+
+    async def repeats_after_the_reference(self, worker, sample, *rest, **more):
+        if sample[0] is not self.reference and ring.calls[-1][1] > 10:
+            await records.asyncio.sleep(3)
+            is_wrong.append(True)
+        return await again(self, worker, sample, *rest, **more)
+
+    monkeypatch.setattr(Reproduction, "repeats", repeats_after_the_reference)
+    run, stopped = ring(lambda *_: 1000 * bool(is_wrong), peers=1, slots=slots, cost_s=0.5, problem=Climbs())
+    assert stopped == {0} and best_of(run) < 500

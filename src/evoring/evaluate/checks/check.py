@@ -19,6 +19,8 @@ to the first results, which a newcomer fetches from the ring. These evaluations 
 
 import asyncio
 import math
+import statistics
+from collections import deque
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -40,6 +42,7 @@ SLOWER = 5  # than a typical evaluation; a repeat gets that long, and twice as l
 RECHECK_SHARE = 0.0005  # of the time spent on evaluations
 RECHECK_AFTER_S = 30.0  # of evaluations, at the least
 SAVE_EVERY_S = 10.0
+TIMES_KEPT = 9
 
 
 class Check:
@@ -74,6 +77,7 @@ class Check:
         self._is_first_start = not state.passes.hashes
         self._noise_sought_at = math.inf  # the size of the best then
         self._unchecked_s = 0.0
+        self._seconds: deque[float] = deque(maxlen=TIMES_KEPT)  # of the latest evaluations
 
     @property
     def refusal(self) -> str | None:
@@ -159,6 +163,7 @@ class Check:
         if not self.state.is_saved and (not had_enough or self._now() - self.state.saved_at > SAVE_EVERY_S):
             self.save()
         self._unchecked_s += sum(results.seconds)
+        self._seconds += results.seconds[-TIMES_KEPT:]
         self.reproduction.is_untried |= self.reproduction.reference is None and is_first
         if self.reproduction.reference is None and is_first and results.seconds[0] < SLOW_REFERENCE_S:
             return True  # nobody has seen yet whether this fitness function repeats itself
@@ -172,8 +177,11 @@ class Check:
         return is_due
 
     async def reproduce_the_reference(self, *workers: Subject) -> None:
+        """A first result that stands in for it comes last if it was far slower than most."""
         async with self.state.turn:
             typical, reproduce = self.reproduction.typical(), self.reproduction.reproduce
+            if self.state.samples.seconds > SLOWER * statistics.median_low(self._seconds or [math.inf]):
+                typical = typical[::-1]
             await asyncio.gather(
                 *(reproduce(each, typical, insist=False, suspects_results=True, with_traits=True) for each in workers)
             )

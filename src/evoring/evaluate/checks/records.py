@@ -83,6 +83,7 @@ async def repeat_record(
     # A machine that can evaluate nothing may be in a test that never ends, and would hold up the finish (P5).
     await asyncio.wait([reference], timeout=None if found else check.timeout_s(PATIENCE_S))
     if found and not found[-1].agrees and await check.vouches_for(other, found[-1].inputs):
+        await check.reproduce_the_reference(other)  # the machine may have gone wrong since it last did
         record = found[-1].record
     if check.refusal:
         await asyncio.Event().wait()

@@ -109,7 +109,7 @@ class Leaderboard:
         return Top(list(below.values())[:count], unreachable, exact_to)
 
     def _is_fresh(self, outcome: Outcome, within_s: float, asked: float, least_epoch: int) -> bool:
-        age_s = self._ctx.ring_time() - outcome.began - (now() - asked)
+        age_s = self._ctx.ring_time() - outcome.began - (now() - asked) + outcome.grace_used_s
         return outcome.epoch >= least_epoch and outcome.era == self._ctx.rpc.clock.era and age_s < within_s
 
 

@@ -55,6 +55,7 @@ class Outbox:
         self.expected: dict[bytes, tuple[Rank, float]] = {}  # held for a sync, and since when
         self.unrepeated: dict[bytes, Unrepeated] = {}  # by id
         self.to_import: Callable[[], Iterable[Rank]] = tuple  # an old run's leaders, which may yet come or be lost
+        self.grace_used_s: Callable[[], float] = float  # by those; see `search/records.py`
         self.highest_score = -math.inf  # of all that were posted
         self.restoring_since = math.inf  # until that has ended, the saved outbox may have any result
         self.posted = AutoResetEvent()

@@ -73,6 +73,7 @@ class Findings(Message, frozen=True):
     lacks_elites: bool = False  # one is stuck in an outbox
     lacks_an_outbox: bool = False  # a peer has been restoring its own for as long as a result may wait there
     has_lost_elites: bool = False  # before they had copies, and nothing has outdone them
+    grace_used_s: float = 0.0  # by a record that waits. Lists are exact for so much less
     untold: Rank = LOWEST  # a peer whose index differs has not said what it holds from this rank down
 
 
@@ -104,6 +105,7 @@ class PollLeaders(Query[Findings], frozen=True):
             any(answer.lacks_elites for answer in answers),
             any(answer.lacks_an_outbox for answer in answers),
             any(answer.has_lost_elites for answer in answers),
+            max((answer.grace_used_s for answer in answers), default=0.0),
             max((answer.untold for answer in answers), default=LOWEST),
         )
 
@@ -126,6 +128,7 @@ class Outcome(Request[None], frozen=True):
     overdue: float = -math.inf  # the best score that waits for its copies, or for its check
     has_all_elites: bool = False  # that can still come
     has_lost_elites: bool = False
+    grace_used_s: float = 0.0
 
 
 class AskToPoll(Request[Outcome], frozen=True):
@@ -251,6 +254,7 @@ class LeaderPoll:
             first.overdue[0],
             has_all_elites and is_sure,
             first.has_lost_elites or (not is_complete and self._complete.has_lost_elites),
+            first.grace_used_s,
         )
         self._scatter.broadcast(outcome)
         self._accept(outcome)
@@ -368,6 +372,7 @@ class LeaderPoll:
             self._outbox.has_overdue_elites(),
             now() - self._outbox.restoring_since > OVERDUE_S,
             self._outbox.has_lost_elites(),
+            self._outbox.grace_used_s(),
             untold,
         )
 

@@ -4,10 +4,12 @@ A *record* is a result above the ring's best, in any objective. It waits beside 
 state (P2), and is posted once a result that is as good has passed a repeat. So only the best of several is repeated.
 If the repeat gives another result, that takes the record's place. The objectives' records are repeated side by side.
 
-Many peers may find records at once, as all do at the start. They ask a hub, which lets the best of each round be
-repeated and tells the others when it has passed. The hub only saves work: a peer that gets no answer goes ahead.
+Many peers may find records at once, as all do at the start. They ask a hub, which has the best repeated (see
+`repeat_turns`) and tells the others when it has passed. The hub only saves work: a peer that gets no answer goes ahead.
+So does the news of a fluke, which takes it off other islands and spares other adopters its repeat.
 
-A list may lack a record for as long as its repeat takes (P8). It is overdue from then on, like any other result.
+A list may lack a record for as long as its repeat takes (P8). It is overdue from then on, like any other result, but
+for a *grace*. A poll that finds part of that used makes its list expire so much sooner, which keeps P8's 5 s.
 The records of a very slow function are listed at once, unless they would end the run. Its best is repeated at the end.
 """
 
@@ -15,54 +17,48 @@ import asyncio
 import contextlib
 import functools
 import heapq
-import itertools
 import math
 import operator
+from collections import deque
 from collections.abc import Callable
 
 from evoring.model import elites
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.outbox import Unrepeated
+from evoring.peer.archive.leaderboard import SLOW_S
+from evoring.peer.archive.outbox import OVERDUE_S, Unrepeated
 from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.orders import COMPLAINT, Failed, Parents
 from evoring.peer.ports import DiskError, Evaluator, Repeating
-from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.calls import Request
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.search.islands import OPEN
+from evoring.peer.search.repeat_turns import (
+    EVALUATIONS,
+    LOOK_S,
+    ROUND_S,
+    AskToRepeat,
+    RepeatTurns,
+    Scores,
+    covers,
+    highest,
+)
 from evoring.peer.search.state import State
-from evoring.peer.waiting import AutoResetEvent, Batcher, now, until, within
+from evoring.peer.storage.leaders import Rank
+from evoring.peer.waiting import AutoResetEvent, now, until, within
 
-EVALUATIONS = 3  # that a repeat lasts at most: the one under way, the reference and the record
-ROUND_S = 0.8  # at most, which leaves a record the time to get its copies before it is overdue
-ROUND_EVALUATIONS = 200  # in the time between two rounds, if that is less
-LOOK_S = 0.1
+GRACE_S = 1.5
 LAST_S = 1.0  # for repeats, in a peer that is about to exit
-
-Scores = tuple[float, ...]  # one for each objective
-
-
-class Turn(Message, frozen=True):
-    passed: Scores
-    is_granted: bool
+TIMES_KEPT = 16  # of evaluations, to know how long the next may take
+DUE_NAMED = 8  # records, in one request
 
 
-class AskToRepeat(Request[Turn], frozen=True):
-    """Without `scores`, it says that the sender's repeat has ended."""
+class Refuted(Request[None], frozen=True):
+    """A fluke. Its repeat has taken its place at the sender."""
 
-    passed: Scores  # the best that the sender knows to have passed, or to be listed
-    scores: Scores = ()
-    seconds: float = 0.0  # of the record's evaluation
-    is_urgent: bool = False
-
-
-def _covers(bar: Scores, scores: Scores) -> bool:
-    return all(map(operator.ge, bar, scores))
-
-
-def _highest(*scores: Scores) -> Scores:
-    return tuple(map(max, itertools.zip_longest(*scores, fillvalue=-math.inf)))
+    id: bytes
+    ref: bytes
 
 
 class Records:
@@ -89,12 +85,14 @@ class Records:
         self._wake = AutoResetEvent()
         self._asked: AskToRepeat | None = None  # the latest, while it has no answer
         self._is_repeating = False
-        # As the hub:
-        self._round_s = 0.0
-        self._rounds = Batcher(ctx.spawn, self._hold_a_round, lambda: self._round_s)
-        self._repeating: dict[int, tuple[Scores, float]] = {}  # by peer, with when to give up on it
+        self._unlisted: dict[Rank, float] = {}  # of those that were posted within their grace: its end
+        self._seconds: deque[float] = deque(maxlen=TIMES_KEPT)
+        self._turns = RepeatTurns(ctx, self._bar, self._note_passed, self._listeners)
+        self.on_fluke: list[Callable[[bytes], None]] = []  # told its ref, whichever peer has repeated it
         state.withhold, state.has_repeats_due = self.withhold, lambda: self.are_due or self._is_repeating
-        ctx.rpc.serve(AskToRepeat, self._on_ask)
+        self._outbox.grace_used_s = self._grace_used_s
+        register.listeners.append(lambda: self._wake.set() if self._waiting else None)
+        ctx.rpc.serve(Refuted, self._on_refuted)
 
     @property
     def are_due(self) -> bool:
@@ -105,11 +103,12 @@ class Records:
         repeating, scores = self._evaluator.repeating, self._scores(record)
         if repeating == Repeating.NEVER or record.violation:
             return False
-        waits = not _covers(self._bar(), scores) and (repeating == Repeating.AT_ONCE or self._is_a_goal(scores))
+        self._seconds.append(seconds)
+        waits = not covers(self._bar(), scores) and (repeating == Repeating.AT_ONCE or self._is_a_goal(scores))
         if waits or (repeating == Repeating.AT_THE_FINISH and self._may_be_the_best(record)):
             if (rival := self._waiting.get(record.id)) and self._scores(rival.record) >= scores:
                 return waits and not rival.is_listed
-            due = now() - waited_s + EVALUATIONS * seconds
+            due = now() - waited_s + EVALUATIONS * seconds + GRACE_S
             self._waiting[record.id] = Unrepeated(record, parents, seconds, due, is_listed=not waits)
             self._outbox.highest_score = max(self._outbox.highest_score, scores[0])
             self._wake.set()
@@ -136,22 +135,48 @@ class Records:
             await within(LAST_S, asyncio.gather(*(self.verdict(each.record) for each in quick)))
 
     async def run(self) -> None:
+        self._ctx.spawn(self._turns.run())
         while True:
-            self._release()
-            if not self._is_repeating and (bests := self._bests_due()):
-                best, scores = bests[0], _highest(*(self._scores(each.record) for each in bests))
-                is_urgent = bool(self._awaited or self._is_a_goal(scores) or self._is_ending())
-                ask = AskToRepeat(self._bar(), scores, best.seconds or self._ctx.run.reference.seconds, is_urgent)
-                if best.is_listed:
-                    self._is_repeating = True
-                    self._ctx.spawn(self._repeat())
-                elif not self._asked or (self._asked.scores, self._asked.is_urgent) != (scores, is_urgent):
-                    self._asked = ask
-                    self._ctx.spawn(self._ask(ask))
+            self._look()
             if self._waiting and not self._awaited:
-                await asyncio.sleep(LOOK_S if self.are_due else self._ctx.tick_in(10 * LOOK_S))
-            else:
-                await self._wake.wait(LOOK_S if self._waiting else 3600)
+                await asyncio.sleep(LOOK_S)  # a quick search may have a record in every batch
+            await self._wake.wait(LOOK_S if self._awaited else self._ctx.tick_in(1.0) if self._waiting else 3600)
+
+    def _look(self) -> None:
+        self._release()
+        if self._is_repeating or not (bests := self._bests_due()):
+            return
+        best, scores = bests[0], highest(*(self._scores(each.record) for each in bests))
+        is_urgent = bool(self._awaited or self._is_a_goal(scores) or self._is_ending())
+        if best.is_listed:
+            self._is_repeating = True
+            self._ctx.spawn(self._repeat())
+        elif not self._asked or (self._asked.scores, self._asked.is_urgent) != (scores, is_urgent):
+            seconds = best.seconds or self._ctx.run.reference.seconds
+            self._asked = AskToRepeat(self._bar(), scores, seconds, is_urgent, self._takes_s(bests), self._due(scores))
+            self._ctx.spawn(self._ask(self._asked))
+
+    def _takes_s(self, bests: list[Unrepeated]) -> float:
+        """A worker first ends its job. One evaluation more is for too few workers, or for copying large weights."""
+        reference_s = self._ctx.run.reference.seconds
+        longest_s = max(reference_s, *self._seconds, *(each.seconds for each in bests))
+        repeat_s = max(reference_s or longest_s, *(each.seconds for each in bests))
+        is_slower = self._evaluator.slots < 2 * len(bests) or any(each.record.bundle for each in bests)
+        return longest_s + repeat_s * (1 + is_slower)
+
+    def _due(self, of_all: Scores) -> tuple[tuple[Scores, float], ...]:
+        """A record is left out if one that is as good is due sooner. The last stands for all later ones.
+
+        Where polls are slow, readers cannot renew a list that expires early, so the grace is not counted on.
+        """
+        health = self._ctx.health
+        start = now() + GRACE_S * bool(health.loss_s or health.slack_s > SLOW_S)
+        due, bar = list[tuple[Scores, float]](), self._bar()
+        for each in sorted((each for each in self._waiting.values() if not each.is_listed), key=lambda each: each.due):
+            if len(due) < DUE_NAMED and not covers(bar, scores := self._scores(each.record)):
+                bar = highest(bar, scores)
+                due.append((scores if len(due) + 1 < DUE_NAMED else of_all, each.due - start))
+        return tuple(due)
 
     def _scores(self, record: Record) -> Scores:
         if len(self._signs) > 1 and (traits := record.traits) and traits.objectives:
@@ -164,7 +189,7 @@ class Records:
             self._front_digest = front.digest
             members = (elites.unpack(label.traits) for id in front.front if (label := self._index.get(id)))
             listed = (tuple(map(operator.mul, each.objectives, self._signs)) for each in members)
-            self._passed = _highest(self._passed, *listed)
+            self._passed = highest(self._passed, *listed)
         if (best := self._register.run_state.best_rank[0]) > self._passed[0]:
             self._passed = (best, *self._passed[1:])
         return self._passed
@@ -196,19 +221,32 @@ class Records:
             if each.is_listed:
                 if not self._may_be_the_best(each.record):
                     del self._waiting[id]
-            elif _covers(bar, scores := self._scores(each.record)):
-                outbox.post(self._waiting.pop(id).record, waited_s=max(0.0, now() - each.due))
+            elif covers(bar, scores := self._scores(each.record)):
+                self._post(self._waiting.pop(id).record, each.due)
                 self._state.islands.note_best(each.record)
             elif scores[0] < least and id not in self._awaited:
-                outbox.note_dropped(outbox.rank(self._waiting.pop(id).record), now() - each.due)
+                outbox.note_dropped(outbox.rank(self._waiting.pop(id).record), now() - each.due + GRACE_S)
                 self._state.islands.note_best(each.record)
         self._tell_the_listeners()
         if len(self._waiting) < count:
             self._on_progress()
 
+    def _post(self, record: Record, due: float) -> None:
+        if now() > due - GRACE_S:
+            self._unlisted[self._outbox.rank(record)] = due
+        self._outbox.post(record, waited_s=max(0.0, now() - due))
+
+    def _grace_used_s(self) -> float:
+        """Beyond the time that any result has for its copies. One that has used it all is flagged as overdue."""
+        floor, over = self._outbox.floor_score, now() - OVERDUE_S
+        kept = ((rank, due) for rank, due in self._unlisted.items() if due > over and rank[0] > floor)
+        self._unlisted = {rank: due for rank, due in kept if self._ctx.has_elites or not self._index.has(rank)}
+        ends = [*self._unlisted.values(), *(each.due for each in self._waiting.values() if not each.is_listed)]
+        return max([0.0, *(used for due in ends if (used := now() - OVERDUE_S - due + GRACE_S) <= GRACE_S)])
+
     def _note_passed(self, scores: Scores) -> None:
-        if not _covers(self._passed, scores):
-            self._passed = _highest(self._passed, scores)
+        if not covers(self._passed, scores):
+            self._passed = highest(self._passed, scores)
             self._release()
 
     def _tell_the_listeners(self) -> None:
@@ -217,13 +255,18 @@ class Records:
 
     async def _ask(self, ask: AskToRepeat) -> None:
         turn = await ask_hub(self._ctx, Hub.NEWS, ask, hedge_s=3 * ROUND_S, timeout_s=4 * ROUND_S)
-        self._asked = None if self._asked is ask else self._asked
+        is_latest = self._asked is ask
+        self._asked = None if is_latest else self._asked
         self._note_passed(turn.passed if turn else ())
         if (turn is None or turn.is_granted) and not self._is_repeating:
             self._is_repeating = True
             await self._repeat()
+        elif is_latest:
+            self._look()
 
     async def _repeat(self) -> None:
+        """The hub learns of its end from the next request."""
+
         def choose_the_first() -> tuple[Record, Parents]:
             chosen[0] = (self._bests_due() or chosen)[0]
             return chosen[0][:2]
@@ -239,10 +282,11 @@ class Records:
                     fields = {"fitness": record.fitness, "again": found.fitness, "seconds": round(now() - began, 6)}
                     self._ctx.log("record_repeated", id=record.id.hex(), **fields)
                     self._settle(best, found)
-        self._is_repeating = False
-        self._release()
+        self._is_repeating, self._asked = False, None
+        self._look()
         self._on_progress()
-        await ask_hub(self._ctx, Hub.NEWS, AskToRepeat(self._bar()), hedge_s=ROUND_S, timeout_s=2 * ROUND_S)
+        if not self._asked:
+            await ask_hub(self._ctx, Hub.NEWS, AskToRepeat(self._bar()), hedge_s=ROUND_S, timeout_s=2 * ROUND_S)
 
     def _settle(self, waiting: Unrepeated, found: Record) -> None:
         record, islands = waiting.record, self._state.islands
@@ -250,38 +294,30 @@ class Records:
         if found is not record:
             message = f"the record {record.id.hex()} scored {record.fitness!r}, but {found.fitness!r} when repeated"
             self._complain(Failed(COMPLAINT, message, "", 0.0))
+            self._drop(record.ref)
             islands.drop(record)
-            islands.listable.discard(record.ref)  # it may come back as a migrant
+            self._ctx.rpc.tell(self._ctx.members.up, Refuted(record.id, record.ref))
             islands.add_result(OPEN, found, ())
             self._verdicts.update({record.id: found} if record.id in self._awaited else {})
         if not found.violation:
-            self._passed = _highest(self._passed, self._scores(found))
+            self._passed = highest(self._passed, self._scores(found))
         if is_there and not waiting.is_listed:
-            self._outbox.post(found, waited_s=max(0.0, now() - waiting.due))
+            self._post(found, waiting.due)
             islands.note_best(found)
 
-    async def _on_ask(self, ask: AskToRepeat, sender: int) -> Turn:
-        self._note_passed(ask.passed)
-        self._repeating.pop(sender, None)
-        if _covers(self._bar(), ask.scores):
-            return Turn(self._passed, False)
-        wish, self._round_s = (ask, sender), min(ROUND_S, ROUND_EVALUATIONS * ask.seconds)
-        is_granted = sender in (self._grant([wish]) if ask.is_urgent else await self._rounds.join(wish))
-        if not is_granted:
-            await within(ROUND_S, until(self._listeners, lambda: _covers(self._passed, ask.scores)))
-        return Turn(self._passed, is_granted)
+    def _on_refuted(self, news: Refuted, sender: int) -> None:
+        """A verdict that this peer awaits must be its own."""
+        if (waiting := self._waiting.get(news.id)) and waiting.record.ref == news.ref:
+            if self._is_repeating or news.id in self._awaited:
+                return
+            del self._waiting[news.id]
+            self._on_progress()
+        self._drop(news.ref)
 
-    async def _hold_a_round(self, wishes: list[tuple[AskToRepeat, int]]) -> set[int]:
-        return self._grant(wishes)
-
-    def _grant(self, wishes: list[tuple[AskToRepeat, int]]) -> set[int]:
-        """Each that is a record even if all the repeats under way pass."""
-        is_alive = self._ctx.members.is_alive
-        self._repeating = {peer: each for peer, each in self._repeating.items() if each[1] > now() and is_alive(peer)}
-        bar, granted = _highest(self._bar(), *(scores for scores, _ in self._repeating.values())), set[int]()
-        for ask, peer in sorted(wishes, key=lambda wish: wish[0].scores, reverse=True):
-            if peer not in granted and not _covers(bar, ask.scores):
-                bar = _highest(bar, ask.scores)
-                self._repeating[peer] = ask.scores, now() + EVALUATIONS * ask.seconds + ROUND_S
-                granted.add(peer)
-        return granted
+    def _drop(self, ref: bytes) -> None:
+        islands = self._state.islands
+        islands.listable.discard(ref)  # it may come back as a migrant
+        if member := islands.records.get(ref):
+            islands.drop(member)
+        for listener in self.on_fluke:
+            listener(ref)
