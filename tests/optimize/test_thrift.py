@@ -51,7 +51,7 @@ def test_only_a_budget_that_can_end_the_search_makes_evaluations_dear(rules, cou
 def test_a_brood_lies_in_the_space_and_leaves_an_island_that_has_converged():
     encoding = Encoding({"x": Float(0, 1), "model": Choice([{"depth": Int(1, 99)}, "linear"])})
     members = np.array([encoding.encode({"x": 0.5, "model": "linear"})] * 8)
-    children = [encoding.decode(each) for each in Operators(encoding.axes).brood(members, np.random.default_rng(0))]
+    children = list(map(encoding.decode, Operators(encoding.axes).brood(members, np.random.default_rng(0)).tolist()))
     assert all(map(encoding.encode, children))
     assert len({each["x"] for each in children}) > 20 and any(each["model"] != "linear" for each in children)
 

@@ -36,7 +36,6 @@ _ADVICE = (
 def audit(folder: RingFolder, run: Run, request: Request, before: int, note: Callable[[str], None]) -> None:
     """`before` counts the evaluations of earlier calls. Raises InvalidInput."""
     evaluations, mark = outcome.counts(folder)[0], folder.path / AUDITED
-    (folder.path / sameness.CUT_SHORT).unlink(missing_ok=True)
     try:
         with suppress(NotFound):  # nothing has succeeded
             is_due = folder.shipped.exists() and not (mark.exists() and mark.read_text() == str(evaluations))
@@ -47,6 +46,7 @@ def audit(folder: RingFolder, run: Run, request: Request, before: int, note: Cal
                 _audit_the_best(folder, run, request)
     except EvaluationFailed as error:
         note(f"the results could not be checked, as {error}")
+    (folder.path / sameness.CUT_SHORT).unlink(missing_ok=True)
 
 
 def _audit_the_best(folder: RingFolder, run: Run, request: Request) -> None:
