@@ -17,3 +17,5 @@ Their tests are in `tests/optimize/test_nuisances.py`, unless another is named.
 | Scores depended on the order of a set, or MLflow lost its parent run | | The call names the cause |
 | A quick noisy search made 80 extra calls | Its baseline had 64 draws whatever the budget | A tenth of the budget, and at least 24 |
 | `spot.sh` ended a launcher for an Azure event that was over (`tests/ring/test_notice.py`) | Such an event stays listed as started | It is no notice |
+
+One stall is left. In a program with other threads, the call ends by scoring a sample in the caller, with no checkpoints. If the program never lives for that long, the search finishes but the call never returns; `evoring.load` gives its result. Skipping that sample would let wrong scores through.
