@@ -27,6 +27,16 @@ class Whole(Request[Answer], frozen=True):
     is_urgent: bool = False  # see `precedence`
 
 
+class AskHeirs(Request[list[int]], frozen=True):
+    """Answered with the peers to which the receiver sends its state."""
+
+
+class ClaimHeir(Request[bool], frozen=True):
+    """Granted if the receiver then has no more than so many urgent copies coming."""
+
+    most: int
+
+
 class Withdraw(Request[bool], frozen=True):
     """From a peer to one that is fetching its state, and is no longer meant to hold it."""
 

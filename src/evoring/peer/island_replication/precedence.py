@@ -12,6 +12,7 @@ from evoring.peer.waiting import now
 
 SAFE_COPIES = 2
 LOOK_EVERY_S = 0.05
+CLAIM_S = 3.0  # within which the copy begins
 LONGEST_WAIT_S = 30.0  # for one copy, whose sender may be what is slow
 
 
@@ -40,6 +41,13 @@ class Precedence:
 
     def __init__(self) -> None:
         self.urgent: dict[int, float] = {}  # owners whose copies are under way, and since when
+        self._claimed: dict[int, float] = {}  # likewise
+
+    def claim(self, owner: int, most: int) -> bool:
+        self._claimed = {each: since for each, since in self._claimed.items() if now() - since < CLAIM_S}
+        if has_room := len({owner, *self._claimed, *self.urgent}) <= most:
+            self._claimed[owner] = now()
+        return has_room
 
     async def turn_of(self, owner: int) -> None:
         while owner not in self.urgent and any(now() - since < LONGEST_WAIT_S for since in self.urgent.values()):

@@ -17,7 +17,7 @@ from collections.abc import Awaitable, Callable, Container
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import Manifest, SavedState, Session
-from evoring.peer.island_replication.messages import ISLANDS, Delta, GetManifest, Holding, Whole, Withdraw
+from evoring.peer.island_replication.messages import ISLANDS, ClaimHeir, Delta, GetManifest, Holding, Whole, Withdraw
 from evoring.peer.island_replication.passing import Copy, PassedOn
 from evoring.peer.island_replication.precedence import Precedence
 from evoring.peer.island_replication.replicator import CACHED_INCARNATIONS, COPIES, Replicator
@@ -69,6 +69,7 @@ class SavedStateReplica(PassedOn):
         self._merged: dict[tuple[int, Session], int] = {}  # by which incarnation of the owner
         ctx.rpc.serve(Delta, self._on_delta)
         ctx.rpc.serve(Whole, self._on_whole)
+        ctx.rpc.serve(ClaimHeir, lambda request, owner: self._precedence.claim(owner, request.most))
         ctx.rpc.serve(Withdraw, self._on_withdraw)
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
         transfer.serve(ISLANDS, self._read, self._priority)

@@ -40,8 +40,9 @@ from evoring.model.record import Bundle
 from evoring.peer.context import Context
 from evoring.peer.island_replication import witness
 from evoring.peer.island_replication.admission import Admission
+from evoring.peer.island_replication.heirs import Heirs
 from evoring.peer.island_replication.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
-from evoring.peer.island_replication.messages import Delta, Holding, Whole, Withdraw
+from evoring.peer.island_replication.messages import AskHeirs, Delta, Holding, Whole, Withdraw
 from evoring.peer.island_replication.precedence import SAFE_COPIES, are_apart, urgent_holders
 from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.members import TIE_BREAK_BITS
@@ -119,6 +120,7 @@ class Replicator:
         self._offers = offers
         self._uplink = uplink
         self._admission = Admission(uplink)
+        self._heirs = Heirs(ctx, self.hurry)
         self._last_room = 0, math.inf  # what `room` was last asked, and gave
         self._is_history_behind = is_history_behind
         self._uncopied_commits = uncopied_commits
@@ -154,6 +156,7 @@ class Replicator:
         uplink.has_a_late_first_copy = lambda: Priority.LATE_FIRST_COPY in map(self.priority_of, self._sending)
         uplink.crossing.on_overdue = self._review_the_room
         uplink.crossing.on_migrant = self._note_a_migrant
+        ctx.rpc.serve(AskHeirs, lambda *_: self.holders() if self.is_running else None)
         ctx.rpc.serve(Holding, self._on_holding)
 
     @property
@@ -318,7 +321,7 @@ class Replicator:
             peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
         ]
         members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
-        willing = [peer for peer in self.holders() if peer not in self._refusing]
+        willing = [peer for peer in self._placed() if peer not in self._refusing]
         return len(holders) >= min(SAFE_COPIES, len(heirs)) and are_apart(members, holders, willing)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
@@ -438,6 +441,12 @@ class Replicator:
                 await asyncio.sleep(COMMIT_WAIT_S)
 
     def holders(self) -> list[int]:
+        ctx, placed = self._ctx, self._placed()
+        if ctx.members.stays(ctx.me) or not (ctx.me in ctx.config.by_id and ctx.bundles.in_use.is_set()):
+            return placed
+        return self._heirs.instead_of(placed, self._confirmed, self._refusing)
+
+    def _placed(self) -> list[int]:
         members, me = self._ctx.members, self._ctx.me
         is_keeping = now() < self._keeps_holders_until
         kept = [peer for peer in self._confirmed if is_keeping and members.is_prompt(peer) and members.stays(peer)]
