@@ -37,7 +37,7 @@ class Slowness:
         self._late_since = math.inf
         self._answers: deque[tuple[float, float]] = deque(maxlen=2 * ANSWERS)  # the round trip, and the other's delay
         self._well_looks = 0
-        self._last_late_at = -math.inf
+        self._last_late_at = self._shared_until = -math.inf
         ctx.rpc.serve(AskDelay, lambda *_: max(self._delays_s(ctx.health.round_trips_s).values()))
 
     def look(self) -> None:
@@ -74,8 +74,10 @@ class Slowness:
             return None
         round_trip_s, usual_s = map(statistics.median, zip(*self._answers, strict=True))
         delays_s = self._delays_s(round_trip_s)
-        is_an_outlier = max(delays_s.values()) > TIMES_SLOWER * usual_s
-        return next((cause for cause, delay_s in delays_s.items() if delay_s > LATE_S and is_an_outlier), None)
+        if max(delays_s.values()) <= TIMES_SLOWER * usual_s:  # when that ends, some peer is the last to get over it
+            self._shared_until = now() + LASTS_S + self._ctx.store.delay_s
+        late = (cause for cause, delay_s in delays_s.items() if delay_s > LATE_S)
+        return next(late, None) if now() > self._shared_until else None
 
     def _may_be_spared(self) -> bool:
         """A newcomer is busy with its share, and would never get that."""
