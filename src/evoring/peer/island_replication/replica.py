@@ -63,6 +63,7 @@ class SavedStateReplica(PassedOn):
         self._withdrawn: set[int] = set()  # owners, until the change under way has ended
         self._precedence = Precedence()
         self._fellow_leavers: dict[int, int] = {}  # owners, each with its incarnation if it was up when last seen
+        self._passed_on: set[int] = set()  # owners, since this peer began to leave
         self._tending: set[int] = set()
         self._reading_since: dict[int, float] = {}  # by former member, until its state is adopted
         self._updated: dict[int, float] = ctx.members.by_peer()  # when each owner's copy last changed
@@ -136,8 +137,10 @@ class SavedStateReplica(PassedOn):
                     await self._ctx.bundles.obtain_all(manifest.head.bundles, self._ctx.me, Priority.FURTHER_COPIES)
 
     async def _look(self) -> None:
-        await super()._look()
         members = self._ctx.members
+        if members.stays(members.me):
+            self._passed_on.clear()
+        await super()._look()
         for owner in () if members.stays(members.me) else self._snapshots.manifests.keys() & members.config.by_id:
             self._fellow_leavers[owner] = members.incarnation_of(owner) if members.is_alive(owner) else -1
         abandoned = filter(self._ctx.config.is_former, self._snapshots.unfinished())
@@ -226,11 +229,14 @@ class SavedStateReplica(PassedOn):
         )
 
     def _takes(self, owner: int, sender: int) -> bool:
-        """A leaver keeps a copy with weights current until it has passed that on, which may take minutes."""
+        """A leaver keeps a copy with weights current until it has passed one on, which may take minutes."""
         if self._ctx.members.stays(self._ctx.me):
             return True
         heavy = (each for each in self._snapshots.of(owner) if each.head.bundles)
-        return sender == owner and any(not self._current_copies((owner, each.version)) for each in heavy)
+        return sender == owner and owner not in self._passed_on and any(heavy)
+
+    async def _on_supplied(self, key: Copy, peer: int, is_new_holder: bool) -> None:
+        self._passed_on.add(key[0])
 
     def _on_delta(self, delta: Delta, owner: int) -> Answer | Awaitable[Answer]:
         version = delta.head.stamp.vector.current

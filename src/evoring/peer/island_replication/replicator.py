@@ -460,13 +460,14 @@ class Replicator:
         return holders + list(itertools.islice(displaced, empty)) + self._needed_leavers()
 
     def _needed_leavers(self) -> list[int]:
-        """A new holder saves nothing until it has all the weights. Until one has caught up, the old ones serve."""
+        """A new holder saves nothing until it has all the weights. Until one has caught up, one of the old serves."""
         members = self._ctx.members
         copies = {peer: each for peer, each in self._confirmed.items() if members.is_alive(peer)}
         staying = (each for peer, each in copies.items() if members.stays(peer))
         if any(each.batches == self._batches or now() - each.taken_at < LAGGING_S for each in staying):
             return []
-        return [peer for peer, each in copies.items() if not members.stays(peer) and each.manifest.head.bundles]
+        leavers = (peer for peer, each in copies.items() if not members.stays(peer) and each.manifest.head.bundles)
+        return sorted(leavers, key=lambda peer: (self._ctx.is_remote(peer), peer))[-1:]
 
     def _unresponsive(self) -> set[int]:
         """The holders in other zones that are no longer waited for, so that another there must stand in (P9)."""
