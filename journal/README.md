@@ -17,7 +17,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Retiring a lost zone](retiring-a-zone.md) | One zone at a time, named in the agreed config |
 | | [Sets of blobs](sets-of-blobs.md) | One service copies everything, with credit at both ends |
 | | [Bundles in the protocols](bundles-in-the-protocols.md) | A copy counts with its bytes; turns by deadline; one look for garbage |
-| | [Heavy waves](heavy-waves.md) | A few heirs' downlinks are the limit; six small changes, none kept |
+| | [Heavy waves](heavy-waves.md) | A few heirs' downlinks are the limit; a leaver now picks the least busy, and makes no third copy |
 | | [Leaving with two copies](leaving-with-two-copies.md) | One rule for every leaver; offers to stand-ins are withdrawn |
 | | [Shared syncs](shared-syncs.md) | A bundle's syncs run side by side; beyond 256 bundles, one sync of the file system |
 | | [Slow machines](slow-machines.md) | A peer that is far slower than the rest says so, and comes last for every job |

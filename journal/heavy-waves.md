@@ -62,7 +62,7 @@ With it or without, their goodput is 89.1 and 92.1%, 10 of 10 and 3 of 6 leavers
 
 None was kept. The best gains 0.4 points on average, and lets one holder's copy grow older, which is P2's margin. Only the fifth lets more peers leave, on one seed, where it breaches P8.
 
-## What is left
+## What was left then
 
 - Placement is a function of the config, so it knows neither who has the bytes nor whose link is full. A leaver that could count a copy on any idle heir might come near the roofline. That is a redesign, and was not tried.
 - A retirement could keep the stand-ins that have just been filled.
@@ -70,4 +70,23 @@ None was kept. The best gains 0.4 points on average, and lets one holder's copy 
 - [Making two copies of each state before any third](bugs/leavers-wait-for-third-copies.md) lets two of the test's six leavers go in time, in place of none. A state there has 14 to 16 bundles, and even an urgent copy took 31 to 56 s.
   It shares its heir's link with changes to the copies that are there already, which P2 does not let wait. Its sender meanwhile takes such changes too, so the heir then lacks up to seven more bundles.
 
-`tests/known_issues/test_heavy_wave.py` has the wave alone, with 12 peers. On seeds 0 and 1, one and four leavers miss their notice, and both fail `departures`. So it takes neither churn nor a lost zone.
+`tests/peer/test_heavy_wave.py` has the wave alone, with 12 peers. On seeds 0 and 1, one and four leavers miss their notice, and both fail `departures`. So it takes neither churn nor a lost zone.
+
+## Choosing the heirs
+
+A table of each peer's holders and fetches, every 8 s of that wave, showed three causes. Each step below is on top of the one before, simulated.
+
+| Step | Seed 3: leavers that left, of 6 | Seeds on which all left |
+|---|---|---|
+| Before | 2 | |
+| A leaver keeps its holders that stay, and makes only the copies that it lacks. It claims a place at the suitable peer with the fewest urgent copies coming (`island_replication/heirs.py`) | 5 | |
+| Leavers that hold its state ask it where that goes. They had gone by the placement, and filled the busy heir again | 6 | 10 of 12 |
+| An owner whose holders all leave keeps one of them current, not three, and that one stops taking changes once it has passed a copy on | 6 | 12 of 12, the last after 19 to 44 s |
+
+- On seed 3, one heir was due five states, or 44 s of its link, while the other peer of its zone had no urgent copy. A leaver's state can go anywhere, since its holders adopt it. The state of a peer that stays must go to its real holders, or it would not be kept current.
+- The last step was needed since an heir that adopts a state doubles its own. It sent all that to three leavers as well as three new holders, and each leaver then had to pass on the larger version.
+- Every state still has two copies on peers that stay, in two zones, with the weights of its lineages' bests.
+
+Passing on without asking the owner, and simply waiting for it to leave, was rejected by reading: two leavers that hold each other's states would wait for each other.
+
+**What is left.** Each holder of a leaver's state adopts it, and copies that to its own three holders. That is now most of a wave's bytes, and makes the others pause. One adopter would do, but the rest must then keep their copies until it has made its own.

@@ -140,7 +140,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Peers on slow disks miss their notice | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) |
 | So do peers with large weights while others join | [Fixed](bugs/leavers-wait-for-third-copies.md) for that seed. Others with weights of 20 MB still fail ([test](../tests/known_issues/test_new_heirs.py)) |
 | So do distant peers with weights of 1.6 MB | [Fixed](bugs/leavers-wait-for-third-copies.md) |
-| So does half of a ring with weights of 100 MB | Open ([test](../tests/known_issues/test_heavy_wave.py)) |
+| So does half of a ring with weights of 100 MB | [Fixed](heavy-waves.md#choosing-the-heirs) |
 | On full cores, too few ranks are exact | Open ([test](../tests/known_issues/test_full_core.py)) |
 | On full cores, reads are refused | Open ([test](../tests/known_issues/test_full_core.py)) |
 | `get` names a dead holder | Open on overloaded cores, with no test of its own. In a calm simulated ring it did so for 0.7 s after a kill, and for 3.1 s after a loss of power |

@@ -35,6 +35,6 @@ Letting owners that stay mark their copies too failed. Newcomers' copies then co
 **Cost.** After a wave that fills the links, a state can have two copies until its owner, or the peers that adopt it, have made more. The leaver gives up at most the last quarter of its time to copy.
 An owner whose third copy waits for over 10 s pauses its evaluations.
 
-**What is left.** [Weights of 100 MB](../heavy-waves.md#what-is-left) still miss the notice.
+**What is left.** [Weights of 100 MB](../heavy-waves.md#what-was-left-then) still miss the notice.
 
 **Later.** [A change of design](../leaving-with-two-copies.md) took up what this page leaves open, and its tests have left `tests/known_issues`.
