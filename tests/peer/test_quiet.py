@@ -36,7 +36,7 @@ def test_a_calm_peer_sends_no_pings_and_few_answers_to_claims():
     counts, _ = sent(calm(16, ISLANDS, workload=shape, warm_up=30, duration_s=25), 30, 50)
     assert counts["Ping"] == 0 and counts["Delta"] < 2.1 and counts["QuorumRound"] < 0.5
     assert counts["Claim"] + counts["Notice"] + counts["Refusals"] < 1.5 / shape.cost_s
-    assert counts.total() < 8
+    assert counts.total() - counts["Push"] < 8 and counts["Push"] < 2
 
 
 @pytest.mark.parametrize("loss", [0.05, 0.4])

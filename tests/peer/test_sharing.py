@@ -113,7 +113,7 @@ def families_of_groups(born_on):
             node.state.islands.configure(replace(islands, population=6))
             stage.loop.create_task(node.migration.refill())
 
-    scenario = calm(peers=14, islands=(islands := replace(ISLANDS, count=1, draw_every=5)), duration_s=30)
+    scenario = calm(peers=14, islands=(islands := replace(ISLANDS, count=1, draw_every=5, wide=False)), duration_s=30)
     watch(replace(scenario, ring=replace(scenario.ring, evaluators=4)), look, problem=problem)
     families = [hill(bests(last[peer])[0]) for peer in range(14)]
     assert {*families[:4], *families[12:]} == {problem.winner}

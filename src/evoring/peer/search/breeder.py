@@ -67,7 +67,7 @@ class Breeder:
         self._claimant = Claimant(
             ctx, self._on_verdicts, lambda: len(self._evaluating) < self.slots, lambda: state.evaluations
         )
-        self._pace = pace = Pace(ctx, state.islands, self.slots, lambda: self._claimant.wait_s)
+        self._pace = pace = Pace(ctx, state.islands, self.slots, self._claimant)
         self._repeats = repeats = Repeats(ctx, state.islands, migration, wake)
         self._suspects = Suspects(ctx, state, replicator, failures, self._claimant)
         self._breeding = Breeding(ctx, state, pace, repeats, failures)
@@ -83,7 +83,7 @@ class Breeder:
         self.weights = Weights(ctx, evaluator, state, replicator.holders, self._take, self._held_back_share)
         self._paused = self._rests = self._is_running = False
         self._counted = 0  # evaluations, when outputs were last taken
-        replicator.on_room = wake.set
+        replicator.on_room = self._claimant.on_late = wake.set
 
     @property
     def in_flight(self) -> bool:

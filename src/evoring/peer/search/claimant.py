@@ -6,6 +6,7 @@ A full batch is always answered, since that costs little for each id and keeps n
 """
 
 import asyncio
+import itertools
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -27,6 +28,7 @@ ANSWERS_PER_TIMEOUT = 20
 ANSWERS_PER_LOSS = 200
 LOSS_LASTS_S = 20.0
 WAITS_AVERAGED = 16
+LATE_S = CLAIM_S / 5
 START_S = 5.0  # when a ring starts, a claim that is not answered has met an owner that is still loading
 
 
@@ -39,7 +41,9 @@ class Claimant:
         evaluations: Callable[[], int],
     ) -> None:
         """`on_verdicts(granted, refused)` is called in a later turn of the loop, for any part of a batch."""
+        self.on_late: Callable[[], None] = lambda: None  # a verdict is, and an evaluator may be waiting for it
         self.wait_s = 0.0  # for a verdict, on average
+        self._late: asyncio.TimerHandle | None = None
         self._ctx = ctx
         self._on_verdicts = on_verdicts
         self._is_idle = is_idle
@@ -51,6 +55,11 @@ class Claimant:
         self._began = now()
         self._loss_seen_at, self._first_verdict_at = -math.inf, math.inf
         ctx.rpc.serve(Refusals, self._on_refusals)
+
+    def late(self) -> int:
+        """How many children have waited long for a verdict, as when a zone has vanished."""
+        asked = itertools.takewhile(lambda each: each[1] <= now() - LATE_S / 2, self._asked.values())
+        return sum(len(ids) for ids, asked_at in asked if asked_at >= self._first_verdict_at)
 
     def claim(self, number: int, ids: Sequence[bytes], can_wait: bool) -> None:
         """The ids are distinct. Those that can wait may leave with the next `send`, for a later `collect` to grant."""
@@ -66,6 +75,12 @@ class Claimant:
                 self._asked[number, part[0]] = part, now()
                 then = partial(self._settle, number, part, owner)
                 ctx.rpc.ask(owner, self._claim(number, part), CLAIM_S, then, tries)
+        if self._asked and not self._late and self._is_idle():
+            self._late = asyncio.get_running_loop().call_later(LATE_S, self._note_late)
+
+    def _note_late(self) -> None:
+        self._late = None
+        self.on_late()
 
     def insist(self, number: int, id: bytes) -> None:
         """Claim an id at every replica, since its owner may be starting. No verdict follows."""
@@ -133,6 +148,9 @@ class Claimant:
             self._first_verdict_at = min(self._first_verdict_at, now())
             if asked_at >= self._first_verdict_at:  # the earlier ones may have waited for the ring to start
                 self.wait_s += (now() - asked_at - self.wait_s) / WAITS_AVERAGED
+            if self._late and not self._asked:
+                self._late.cancel()
+                self._late = None
             self._on_verdicts([id for id in ids if id not in refused] if refused else ids, refused)
 
     async def _ask_around(self, number: int, ids: list[bytes], silent: int | None, unheard: set[int]) -> None:

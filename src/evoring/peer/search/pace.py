@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 
 from evoring.peer.context import Context
 from evoring.peer.ports import batch_s
+from evoring.peer.search.claimant import Claimant
 from evoring.peer.search.islands import Islands
 
 AHEAD_BATCHES = 3.5  # a child is bred in one, claimed in the next, and queued in the third
@@ -35,8 +36,8 @@ LEAST_S = 1e-4  # that a job counts as taking
 
 
 class Pace:
-    def __init__(self, ctx: Context, islands: Islands, slots: int, claim_s: Callable[[], float]) -> None:
-        self._claim_s = claim_s
+    def __init__(self, ctx: Context, islands: Islands, slots: int, claimant: Claimant) -> None:
+        self._claimant = claimant
         self.slots = slots
         self.batch = 0  # the evaluator's
         self.structure_bytes = 1  # the largest so far
@@ -90,8 +91,9 @@ class Pace:
 
     def _fresh(self, cost_s: float) -> int:
         """The fewest that keep the evaluators busy. By Little's law, so many are between two evaluations."""
-        between = self.slots * (self._claim_s() + HAND_OVER_S + self.slots * HAND_OVER_PER_SLOT_S) / cost_s
-        return self.slots + (0 if between < IDLE_SLOTS else 1 + math.ceil(AHEAD_BATCHES * between))
+        between = self.slots * (self._claimant.wait_s + HAND_OVER_S + self.slots * HAND_OVER_PER_SLOT_S) / cost_s
+        spare = 0 if between < IDLE_SLOTS else 1 + math.ceil(AHEAD_BATCHES * between)
+        return self.slots + max(spare, self._claimant.late())
 
     def _has_dropped_its_model(self, cost_s: float) -> bool:
         """As `minimize` does where that does not pay. Its children then need no fresh parents."""
