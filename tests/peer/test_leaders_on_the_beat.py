@@ -8,18 +8,23 @@ from evoring.peer.ports import BEAT_S
 from evoring.proving.faults import ClockJump
 from evoring.proving.history import Call, Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.watched import calm, events, watch
+from tests.peer.watched import calm, events, evolving, watch
 
 AT_EASE_S, DURATION_S, SIZE = 20, 44, 200
 
 
-def searched(cost_s=0.2, faults=()):
+def searched(cost_s=0.2, faults=(), act=lambda stage, machines: None):
     """The run, and for each late leader: how long it waited, when in the beat it went, and if it may be a record."""
     shape = Shape(cost_s=cost_s, weights_bytes=2000, members=100, rediscover_share=0, trend=0.2)
     islands, archive, clocks = IslandSettings(count=1, population=20), ArchiveSettings(size=SIZE), []
     scenario = calm(5, islands, archive, workload=shape, warm_up=0, duration_s=DURATION_S, faults=faults)
     scenario = replace(scenario, clients=replace(scenario.clients, per_second=4, best=0, get=0, top=1, submit=0))
-    run = watch(scenario, lambda stage, machines: clocks.append(machines[0].wall_clock() - stage.now()))
+
+    def look(stage, machines):
+        clocks.append(machines[0].wall_clock() - stage.now())
+        act(stage, machines)
+
+    run = watch(scenario, look, every_s=0.9)
     made, copied, leaders = {each.id: each for each in run.history.all(Evaluation)}, events(run, "replicated"), []
     for event in (each for each in copied if AT_EASE_S < each.time < DURATION_S and each.peer == 0):
         result = made[event.fields["id"]]
@@ -52,3 +57,13 @@ def test_a_peer_whose_clock_disagrees_sends_them_at_once():
 def test_clocks_that_jump_while_leaders_wait_cost_no_exact_rank(by_s):
     jumps = (ClockJump(at_s=22 + 2.3 * peer, for_s=7.7, victims=(peer,), by_s=by_s) for peer in range(5))
     assert exact_ranks(searched(faults=tuple(jumps))[0]) == {SIZE}
+
+
+def test_nor_does_a_peer_that_asks_for_a_poll_as_one_that_has_restarted_does():
+    def ask(stage, machines):
+        if stage.now() > AT_EASE_S and (node := evolving(machines).get(1)):
+            stage.clock.post(
+                stage.now(), machines[1].processes[0].loop, lambda: node.ctx.spawn(node.leader_poll.refresh())
+            )
+
+    assert exact_ranks(searched(act=ask)[0]) == {SIZE}

@@ -52,7 +52,12 @@ class Beat:
 
     @property
     def carries_leaders(self) -> bool:
-        if now() - self._polled_at > BEAT_S + MISSED_S or self._ctx.round_s != BEAT_S or self._ctx.has_elites:
+        return self.is_kept and self._ctx.round_s == BEAT_S
+
+    @property
+    def is_kept(self) -> bool:
+        """By the polls, so that the leaders of any peer may be waiting."""
+        if now() - self._polled_at > BEAT_S + MISSED_S or self._ctx.has_elites:
             return False
         return not (self._register.run_state.stop_reason or self._register.run_state.stop_asked)
 

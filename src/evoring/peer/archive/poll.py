@@ -34,6 +34,7 @@ from evoring.peer.consensus.run_state import Best, Floor, RunState
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.ports import BEAT_S
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.hubs import Hub, ask_hub
@@ -180,7 +181,7 @@ class LeaderPoll:
         self._refreshes = Batcher(ctx.spawn, self._refresh, lambda: SPACING_S)
         ctx.rpc.serve(PollLeaders, self._on_poll)
         scatter.subscribe(Outcome, self._on_outcome)
-        ctx.rpc.serve(AskToPoll, lambda request, _: self._polls.join(request.is_ending))
+        ctx.rpc.serve(AskToPoll, self._on_ask_to_poll)
 
     async def poll(self, heartbeat: Heartbeat | None = None) -> None:
         """A heartbeat waits for no other poll."""
@@ -195,6 +196,17 @@ class LeaderPoll:
         if outcome := await ask_hub(self._ctx, Hub.TOP, request, hedge_s=0.5, timeout_s=4.0):
             self._index.merge(outcome.news)
             await self._take_in(replace(outcome, epoch=epoch))
+
+    async def _on_ask_to_poll(self, request: AskToPoll, sender: int) -> Outcome:
+        """The asker may only have missed the last heartbeat. A poll now could find leaders that wait for the beat."""
+        ctx, last = self._ctx, self.outcome
+        is_recent = (last.epoch, last.era) == (
+            ctx.config.epoch,
+            ctx.rpc.clock.era,
+        ) and ctx.ring_time() - last.began < BEAT_S
+        if is_recent and self._outbox.beat.is_kept and not request.is_ending:
+            return last
+        return await self._polls.join(request.is_ending)
 
     async def _poll(self, endings: list[bool], heartbeat: Heartbeat | None = None) -> Outcome:
         ctx, index, members = self._ctx, self._index, self._ctx.members
