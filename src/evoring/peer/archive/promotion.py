@@ -19,11 +19,12 @@ from evoring.peer.consensus.reconfigure import SLOW_DISK_S
 from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Span
+from evoring.peer.ports import BEAT_S
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, now
 
 LOOK_EVERY_S = 2.0
-CROWDED_LOOK_EVERY_S = 10.0  # so that more leaders share each sync
+PATIENT_LOOK_EVERY_S = 10.0  # on a full core, or at ease: more leaders then share each sync
 STEP_IN_S = 2.0
 HOLD_UP_THE_FINISH_S = 60.0
 WITHOUT_ROOM_S = 6.0
@@ -75,8 +76,8 @@ class Promoter:
 
     async def run(self) -> None:
         while True:
-            can_wait = self._ctx.health.is_crowded and self._register.awaited
-            await self._wake.wait(self._ctx.tick_in(CROWDED_LOOK_EVERY_S if can_wait else LOOK_EVERY_S))
+            can_wait = (self._ctx.health.is_crowded or self._ctx.round_s == BEAT_S) and self._register.awaited
+            await self._wake.wait(self._ctx.tick_in(PATIENT_LOOK_EVERY_S if can_wait else LOOK_EVERY_S))
             if self._polled_for != (ending_since := self._ending_since) < math.inf:
                 await self._polls.refresh()
                 self._polled_for = ending_since

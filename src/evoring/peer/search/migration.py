@@ -38,6 +38,7 @@ LATE_S = 0.05  # on a full core, such a result has no time left to wait for a sh
 SORTED_AT_ONCE = 1000  # a larger outbox is not sorted again for every delivery
 OUTRUN_S = 0.9  # between two rounds, which leaves a leader time to be delivered before it is overdue
 SHARED_BYTES = 16_000  # of the leaders in one write
+SHARED_ON_THE_BEAT_BYTES = 120_000  # the link has just carried the islands' changes promptly
 SHARED_AMONG = 100  # of the next in line, since a large ring has few of one segment to find
 LEAST_BACKLOG = 500  # a full window of entries that only just count as quick delivers these in 24 s
 LEAST_BACKLOG_BYTES = 5_000_000
@@ -134,7 +135,8 @@ class Migration:
                     if not has_room and (record.id not in self._receipts or record.id in outbox.unacknowledged):
                         self._unsent.appendleft(record)
                         break
-                    others = self._take_others_for(record) if self._sort_every_s() == OUTRUN_S else []
+                    is_a_round = outbox.beat.carries_leaders or self._sort_every_s() == OUTRUN_S
+                    others = self._take_others_for(record) if is_a_round else []
                     self._window.enter(record.id, sum([each.size for each in others], record.size))
                     self._ctx.spawn(self._deliver(record, others))
             await outbox.posted.wait(min(self._ctx.tick_in(RETRY_S), self._delayed_due_in_s()) if outbox else 3600)
@@ -151,7 +153,8 @@ class Migration:
         return 0.0 if len(outbox) + len(outbox.delivered) <= SORTED_AT_ONCE else RETRY_S / 2
 
     def _take_others_for(self, first: Record) -> list[Record]:
-        outbox, span_of, room_bytes = self._outbox, self._ctx.config.span_of, SHARED_BYTES - first.size
+        outbox, span_of = self._outbox, self._ctx.config.span_of
+        room_bytes = (SHARED_ON_THE_BEAT_BYTES if outbox.beat.carries_leaders else SHARED_BYTES) - first.size
         if first.id in outbox.submitted or first.bundle or first.is_repeat or room_bytes < first.size:
             return []
         others, rest, span, rank = list[Record](), list[Record](), span_of(first.id), outbox.rank(first)
