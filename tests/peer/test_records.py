@@ -253,7 +253,8 @@ def test_the_waiting_record_of_a_retired_peer_is_repeated_once(ring):
     assert len(adopters) == 1, adopters
 
 
-def test_a_fluke_leaves_the_islands_of_other_peers(ring):
+@pytest.mark.parametrize("is_wide", [False, True])
+def test_a_fluke_leaves_the_islands_of_other_peers(ring, is_wide):
     flukes, held = [], []
 
     def error(peer, time, fitness):
@@ -264,8 +265,9 @@ def test_a_fluke_leaves_the_islands_of_other_peers(ring):
         nodes = evolving(machines).values()
         for fluke in (each for node in nodes for each in node.outbox.doubted() if each.fitness > 5):
             for node in nodes:
-                node.migration.take_in(fluke)
-        held.append(sum(node.state.islands.best_score > 5 for node in nodes))
+                node.state.islands.wide.add(fluke, fluke.fitness) if is_wide else node.migration.take_in(fluke)
+        bests = (node.state.islands.wide.best_merit if is_wide else node.state.islands.best_score for node in nodes)
+        held.append(sum(best > 5 for best in bests))
 
     ring(error, peers=3, cost_s=2, duration_s=40, look=look)
     assert 3 in held and held[-1] == 0

@@ -88,7 +88,6 @@ class Records:
         self._unlisted: dict[Rank, float] = {}  # of those that were posted within their grace: its end
         self._seconds: deque[float] = deque(maxlen=TIMES_KEPT)
         self._turns = RepeatTurns(ctx, self._bar, self._note_passed, self._listeners)
-        self.on_fluke: list[Callable[[bytes], None]] = []  # told its ref, whichever peer has repeated it
         state.withhold, state.has_repeats_due = self.withhold, lambda: self.are_due or self._is_repeating
         self._outbox.grace_used_s = self._grace_used_s
         register.listeners.append(lambda: self._wake.set() if self._waiting else None)
@@ -317,7 +316,6 @@ class Records:
     def _drop(self, ref: bytes) -> None:
         islands = self._state.islands
         islands.listable.discard(ref)  # it may come back as a migrant
-        if member := islands.records.get(ref):
+        pushed = (each.record for each in islands.wide.entries if each.record.ref == ref) if islands.wide else iter(())
+        if member := islands.records.get(ref) or next(pushed, None):
             islands.drop(member)
-        for listener in self.on_fluke:
-            listener(ref)
