@@ -30,6 +30,8 @@ from tests.host.support import a_run
 CASES = {"quick": (0.0, 100, 70, 20), "single": (0.0, 100, 1, 350), "cold": (0.05, 25_000, 1, 28)}
 CASES["logs"] = CASES["quick"]  # each evaluation appends to a log in the project
 CASES["fresh"] = (0.05, 100, 0, 28)  # each child is bred once the last has been evaluated
+SETTINGS = {"inputs": {"inputs": ("data",)}, "noisy": {"noisy": True}, "isolated": {"isolated": True}}
+CASES |= dict.fromkeys(SETTINGS, CASES["quick"])
 PROBLEM = """
 from time import thread_time
 from evoring import Result
@@ -90,8 +92,11 @@ async def measure(name, home):
     cost_s, size, together, orders = CASES[name]
     (project := home / "project").mkdir()
     (project / "burner.py").write_text(PROBLEM)
+    (project / "data").mkdir()
+    for number in range(3):
+        (project / f"data/{number}").write_text("1")
     options = {"cost_s": cost_s, "size": size, "logs": name == "logs"}
-    settings = ProblemSettings("burner:Burner", options=options, directory=str(project))
+    settings = ProblemSettings("burner:Burner", options=options, directory=str(project), **SETTINGS.get(name, {}))
     members = [seal(os.urandom(16), b'{"kind":"gru"}', (), Result(0, os.urandom(size))) for _ in range(800)]
     numbers, figures, loops, own_s = itertools.count(1000, 1000), [], [], 0.0
     with contextlib.closing(Workspace(run := with_snapshot(a_run(problem=settings)))) as workspace:

@@ -9,7 +9,7 @@ import pytest
 
 from evoring.evaluate.watch.turns import Turns
 from tests.host.fixtures.changed_project import LIBC, NO_FANOTIFY, user
-from tests.host.fixtures.evaluator import job
+from tests.host.fixtures.evaluator import evaluate, job
 from tests.host.fixtures.working_folder import a_pool, before_any_python, home, is_held_for, outcome  # noqa: F401
 from tests.host.support import on_uvloop, until
 
@@ -95,3 +95,28 @@ async def test_data_that_stays_mapped_ends_no_streak_until_it_is_edited(home, is
         assert await outcome(pool, "self.data[:]") == 1
         (mapping if is_mapped else file).write(b"2")
         assert is_held_for("a", await outcome(pool, "self.data[:]"))
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "printf 2 > data/in/x",
+        "echo > data/in/new",
+        "rm data/in/x",
+        "echo > data/db-wal",
+        "ln -sfn v2 link",
+        "mv data old",
+    ],
+)
+@on_uvloop
+async def test_inputs_that_are_no_longer_walked_are_seen_to_change(home, monkeypatch, command):
+    setting = "import evoring.evaluate.watch.declared as d; d.SETTLED_NS, d.WALK_EVERY_NS = 0, 10**12"
+    before_any_python(home, monkeypatch, setting)
+    user(home, "mkdir -p data/in v1 v2; printf 1 | tee data/in/x data/db v1/x; touch data/db-wal v2/x; ln -s v1 link")
+    walks = "s = os.sys.modules['evoring.evaluate.project.snapshot']; self.walks = []; "
+    walks += "s.walk = lambda *each, plain=s.walk: self.walks.append(1) or plain(*each)"
+    with a_pool(home, walks, inputs=("data", "link")) as pool:
+        counts = [await outcome(pool, "len(self.walks)") for _ in range(5)]
+        user(home, command)
+        await evaluate(pool, "1")
+        assert counts[2] == counts[4] < await outcome(pool, "len(self.walks)")

@@ -1,9 +1,11 @@
 """Watches the declared inputs, which must stay as they were when the run began."""
 
 import os
+import posix
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from operator import attrgetter
 
 from evoring.evaluate.project import contents, snapshot
 from evoring.evaluate.project.contents import FOLDER, State, digest, file_clock_ns, state_of
@@ -12,6 +14,23 @@ from evoring.evaluate.watch.inotify import READ, Watch
 from evoring.model.search import ProblemSettings
 
 LOOK_S_PER_FILE, ALWAYS_LOOKED_AT = 0.0005, 16  # more declared files are watched, and looked at for 1% of the time
+WALK_EVERY_NS = 10**9  # at least, since a walk may have met a passing error
+SETTLED_NS = 2 * 10**9  # the coarsest tick of any file system's times
+
+Stamp = tuple[int, ...] | None  # it ends with the time of the last change
+
+
+def _stamps_of(paths: Iterable[str]) -> dict[str, Stamp]:
+    stamps: dict[str, Stamp] = {}
+    for path in paths:
+        try:
+            stamps[path] = _stamp(posix.stat(path))  # `os.stat` is watched
+        except OSError:
+            stamps[path] = None
+    return stamps
+
+
+_stamp = attrgetter("st_dev", "st_ino", "st_size", "st_mtime_ns", "st_ctime_ns")
 
 
 class Declared:
@@ -22,6 +41,7 @@ class Declared:
         self._broken: dict[bytes, tuple[str, ...]] = {}  # by the digest of a state
         self.used: set[str] = set()  # the paths of declared inputs that this evaluation has used
         self._declared_states: set[State | None] = set()
+        self._stamps: dict[str, Stamp] = {}  # of all files and folders, while those show every change
         self._looked_ns, self._has_many_files = 0, False
         self._watch: Watch | None = None  # it shows this machine's edits, and which files any process here has read
         self._ever_read: set[str] = set()
@@ -50,18 +70,28 @@ class Declared:
         self.look()
 
     def look(self) -> None:
+        is_recent = self._stamps and not self._watch and 0 <= file_clock_ns() - self._looked_ns < WALK_EVERY_NS
+        if is_recent and _stamps_of(self._stamps) == self._stamps:
+            return
         if self.is_watching and self._is_a_look_due():
             paths, self._looked_ns = list[str](), file_clock_ns()
             with suppress(OSError):
                 paths += (path for name in self._settings.inputs for path in snapshot.input_paths(self._settings, name))
             if self._watch:
                 self._watch.add_all(paths)
-            paths = list(filter(os.path.isfile, paths))
+            walked, paths = paths, list(filter(os.path.isfile, paths))
             self._has_many_files = len(paths) > ALWAYS_LOOKED_AT
+            self._stamps = {} if self._has_many_files else self._settled(walked, paths)
             self._next_look = time.monotonic() + LOOK_S_PER_FILE * len(paths) * self._has_many_files
             if (state := [(path, state_of(path)) for path in paths]) != (before := self.state):
                 self.state, self._declared_states = state, {each for _, each in state}
                 self._on_change(state if before is None else before, state)
+
+    def _settled(self, walked: list[str], files: list[str]) -> dict[str, Stamp]:
+        """What spares the next walks. Empty if anything is so new that a further change might leave the same times."""
+        stamps = _stamps_of((*walked, *(f"{path}-wal" for path in files if os.path.lexists(f"{path}-wal"))))
+        is_old = all(each and each[-1] < self._looked_ns - SETTLED_NS for each in stamps.values())
+        return stamps if is_old else {}
 
     def _is_a_look_due(self) -> bool:
         changes = self._watch.changes() if self._watch else {}
