@@ -120,3 +120,22 @@ async def test_inputs_that_are_no_longer_walked_are_seen_to_change(home, monkeyp
         user(home, command)
         await evaluate(pool, "1")
         assert counts[2] == counts[4] < await outcome(pool, "len(self.walks)")
+
+
+@on_uvloop
+async def test_a_line_in_an_open_log_ends_no_streak_unless_the_problem_can_read_it(home):
+    with a_pool(home, f"self.log = open('rows', 'a'); {COUNTS}") as pool:
+        judged = [await outcome(pool, f"print(1, file=self.log), {JUDGED}") for _ in range(8)]
+        assert judged[-4] == judged[-1]
+        await outcome(pool, "setattr(self, 'reader', open('rows')), 1")
+        await in_a_streak(pool)
+        assert await outcome(pool, f"print(1, file=self.log), {JUDGED}") < await outcome(pool, JUDGED)
+
+
+@on_uvloop
+async def test_an_edit_by_a_writer_that_stays_is_in_no_score(home):
+    with a_pool(home, f"{LIBC}; {COUNTS}") as pool, (home / "a").open("r+b", buffering=0) as file:
+        await in_a_streak(pool)
+        file.write(b"2")
+        await in_a_streak(pool)
+        assert is_held_for("a", await outcome(pool, "open('a').read()"))

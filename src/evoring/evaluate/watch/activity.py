@@ -44,6 +44,9 @@ class Traffic(msgspec.Struct, gc=False):
         return self.is_read_first or self.is_read_after
 
 
+_GROWN = Traffic(is_changed=True)  # by a writer that has not closed it
+
+
 class Activity:
     def __init__(self, tree: Tree) -> None:
         self.lock = threading.RLock()
@@ -96,7 +99,7 @@ class Activity:
         self.read_between = set(filter(self.own.has_read, self.between))
         self.own.forget()
         self.listed.clear()
-        self.has_news = bool(before or self.between or self._watch.is_blind)
+        self.has_news = False
         return {name for name, each in before.items() if each.is_written}
 
     def end(self) -> dict[str, Traffic]:
@@ -104,6 +107,17 @@ class Activity:
         traffic = self.so_far()
         self._since_the_end, self.ended_ns = {}, time.time_ns()
         return traffic
+
+    def forget_appends(self, held: set[str]) -> bool:
+        """True if all that has happened is that open logs have grown, which are neither pinned nor held for reading."""
+        with self.lock:
+            for name, file in self.so_far().items():
+                if file != _GROWN or name in held or name in self._tree.entries:
+                    return False
+            if self.listed or self.own.names or self._watch.is_blind:
+                return False
+            self._traffic, self.has_news = {}, False
+            return True
 
     def so_far(self) -> dict[str, Traffic]:
         traffic = self._take()

@@ -132,7 +132,8 @@ class Project(WorkingFolder):
                 call.between, call.read_between = self._activity.between, self._activity.read_between
                 call.idle_since_ns = self._activity.ended_ns
                 audit.begin_call(file_clock_ns())
-                self._streak.begin(call, self._held_in_a_streak())
+                has_news = changed or call.between or self._activity.is_blind
+                self._streak.begin(call, None if has_news else self._held_in_a_streak())
                 self._call = call
                 return
 

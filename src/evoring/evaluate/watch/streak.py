@@ -1,4 +1,4 @@
-"""Calls that touch nothing new, while nothing happens in the project, are watched as one long call.
+"""Calls that touch nothing new, while only open logs grow in the project, are watched as one long call.
 
 They share one record and keep the folder's lock, so each pays only for a look at inotify. A call that ends the streak
 is judged in full, as if it had begun a moment earlier. See journal/streaks.md.
@@ -38,7 +38,9 @@ class Streak:
     def goes_on(self) -> bool:
         """At the end of a call. The look comes before the flag, which is set before any event is taken."""
         activity, call = self._activity, self.call
-        if call is None or activity.poll(0) or activity.has_news or ended_programs() != self.programs:
+        if call is None or ended_programs() != self.programs:
+            return False
+        if (activity.poll(0) or activity.has_news) and not activity.forget_appends(call.held):
             return False
         if self._held and list(map(state_of, self._held)) != list(self._held.values()):
             return False  # a write through a mapping makes no event
@@ -49,7 +51,9 @@ class Streak:
     def renew(self, call: Call) -> bool:
         """Before a call. False if it must begin in full."""
         activity = self._activity
-        if not self._turns.try_together() or activity.poll(0) or activity.has_news:
+        if not self._turns.try_together():
+            return False
+        if (activity.poll(0) or activity.has_news) and not activity.forget_appends(call.held):
             return False
         call.began_ns = call.idle_since_ns = activity.began_ns = activity.ended_ns = time.time_ns()
         audit.call_began_ns, self.programs = file_clock_ns(), ended_programs()
