@@ -3,6 +3,7 @@
     python -m studies.speed.cheap free 1ms --python OLD/bin/python .venv/bin/python --rounds 3
 
 Two peers have a core and an evaluator each. The first has all the other cores. Only distinct structures count.
+With over 64 evaluators it is left to `launch`, which may make several peers of it.
 """
 
 import argparse
@@ -23,6 +24,7 @@ import numpy as np
 from studies.speed.cheap.drifting import COUNT, KEYS, WORK_NS
 
 STEP_S = 5.0
+LAUNCHED_ABOVE = 64
 
 
 class Case(NamedTuple):
@@ -44,6 +46,8 @@ CASES = {
     "uneven": Case(cost_s=0.002, spread=1.5),
     "64": Case(64, 0.005, slept=True),
     "192": Case(192, 0.005, slept=True),
+    "192-50ms": Case(192, 0.05, slept=True),
+    "384-50ms": Case(384, 0.05, slept=True),
 }
 
 
@@ -55,13 +59,13 @@ class Sample(NamedTuple):
     all_s: float  # likewise, for all threads of the peers and their evaluators
 
 
-def start(case: Case, python: str, folder: Path, port: int, stack: ExitStack) -> list[int]:
+def start(case: Case, python: str, folder: Path, options: argparse.Namespace, stack: ExitStack) -> list[int]:
     """Gives the peers' process ids."""
-    options = {"folder": str(folder), **case._asdict()}
-    del options["evaluators"]
+    problem, port = {"folder": str(folder), **case._asdict()}, options.port
+    del problem["evaluators"]
     lines = ["[problem]", 'factory = "drifting:Drifting"', "[problem.options]"]
-    lines += [f"{name} = {json.dumps(value)}" for name, value in options.items()]
-    lines += ["[islands]", "population = 200", "founders = 200", "[archive]", "size = 100"]
+    lines += [f"{name} = {json.dumps(value)}" for name, value in problem.items()]
+    lines += ["[islands]", "population = 200", "founders = 200", *options.islands, "[archive]", "size = 100"]
     (folder / "search.toml").write_text("\n".join(lines))
     *wide, second, third = sorted(os.sched_getaffinity(0))
     environment, output = os.environ | {"PYTHONPATH": str(Path(__file__).parent)}, folder / "output"
@@ -73,13 +77,36 @@ def start(case: Case, python: str, folder: Path, port: int, stack: ExitStack) ->
 
     assert not evoring(wide, "init search.toml --peers 3").wait(), output.read_text()
     pids = []
-    for id, (cores, evaluators) in enumerate([(wide, case.evaluators), ([second], 1), ([third], 1)]):
-        addresses = f"--join 127.0.0.1:{port} --listen 127.0.0.1:{port + id} --http 127.0.0.1:{port + 3 + id}"
+    is_launched = case.evaluators > LAUNCHED_ABOVE
+    for id, cores, evaluators in [(0, wide, case.evaluators), (1, [second], 1), (2, [third], 1)][is_launched:]:
+        addresses = (
+            f"--join 127.0.0.1:{port + is_launched} --listen 127.0.0.1:{port + id} --http 127.0.0.1:{port + 3 + id}"
+        )
         peer = evoring(cores, f"peer run.toml --id {id} --data {id} --evaluators {evaluators} {addresses}")
         pids.append(stack.enter_context(peer).pid)
         stack.callback(os.killpg, peer.pid, signal.SIGKILL)
-    assert not evoring(wide, f"start run.toml --at 127.0.0.1:{port + 3} --wait 120").wait(), output.read_text()
+    if is_launched:
+        words = f"--host 127.0.0.2 --port {port} --http-port {port + 100} --join 127.0.0.1:{port + 1}"
+        words += f" --evaluators {case.evaluators}" + f" --peers {options.peers}" * bool(options.peers)
+        launcher = stack.enter_context(evoring(wide, f"launch run.toml --dir 0 {words}"))
+        stack.callback(kill_launched, launcher.pid, folder)
+        while not launched(folder):
+            assert launcher.poll() is None, output.read_text()
+            time.sleep(1)
+        time.sleep(1)
+        pids = launched(folder) + pids
+    words = f"start run.toml --at 127.0.0.1:{port + 4} --min-peers {len(pids)} --wait 120"
+    assert not evoring(wide, words).wait(), output.read_text()
     return pids
+
+
+def launched(folder: Path) -> list[int]:
+    return [pid for path in sorted(folder.glob("0/peer-*.json")) if (pid := json.loads(path.read_text())["pid"])]
+
+
+def kill_launched(launcher: int, folder: Path) -> None:
+    for pid in (launcher, *launched(folder)):
+        os.killpg(pid, signal.SIGKILL)
 
 
 def threads_under(pid: int) -> Iterator[Path]:
@@ -119,14 +146,15 @@ def figures(case: Case, samples: list[Sample]) -> str:
     return (
         f"{kept / seconds:.0f}/s, goodput {work_s * kept / made / seconds / (case.evaluators + 2):.1%}, "
         f"loops {1e6 * loops_s.sum() / made:.1f} µs, others {1e6 * others_s / made:.1f} µs, "
-        f"first loop {loops_s[0] / seconds:.0%}, repeats {1 - kept / made:.3%}, by step {steps.astype(int).tolist()}"
+        f"{len(loops_s)} peers, first loop {loops_s[0] / seconds:.0%}, "
+        f"repeats {1 - kept / made:.3%}, by step {steps.astype(int).tolist()}"
     )
 
 
 def measure(case: Case, python: str, options: argparse.Namespace) -> str:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
         with ExitStack() as stack:
-            pids = start(case, python, folder := Path(name), options.port, stack)
+            pids = start(case, python, folder := Path(name), options, stack)
             time.sleep(options.warm_up)
             samples = [sample(folder, pids)]
             for _ in range(steps := max(1, round(options.seconds / STEP_S))):
@@ -142,6 +170,8 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--warm-up", type=float, default=10)
     parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--peers", type=int, help="for `launch`, in place of its own choice")
+    parser.add_argument("--islands", nargs="+", default=[], help="further settings there, such as wide=false")
     parser.add_argument("--port", type=int, default=11000)
     options = parser.parse_args()
     for name in options.cases * options.rounds:
