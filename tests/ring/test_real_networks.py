@@ -8,6 +8,8 @@ from tests.ring.harness import until, write_search
 
 # ruff: noqa: F811
 
+UNDIALLED, NO_UDP = "other machines cannot dial this one at", "UDP is blocked"
+
 
 @pytest.fixture
 def first(tmp_path, launch, there):
@@ -33,3 +35,23 @@ def test_a_machine_whose_address_changes_comes_back_as_the_same_member(first, th
     until(lambda: up(first) == {0: f"{HERE}:7000", 1: f"{MOVED}:7000"}, "the move")
     assert f"address is now {MOVED}" in second.output
     assert until(lambda: second.events("m0", "restart")[1:], "the report")[0]["outcome"] == "resumed"
+    assert UNDIALLED not in second.output + first.output and NO_UDP not in second.output + first.output
+
+
+@pytest.mark.parametrize(
+    ("rule", "told", "untold"), [("udp sport 7000", NO_UDP, UNDIALLED), ("tcp sport 7000", UNDIALLED, NO_UDP)]
+)
+def test_a_newcomer_is_told_what_its_firewall_blocks(first, there, tmp_path, rule, told, untold):
+    there.ip(f"rule add to {HERE} ipproto {rule} blackhole")
+    second = joiner(there, tmp_path)
+    until(lambda: told in second.output, "the warning")
+    there.ip(f"rule del to {HERE} ipproto {rule} blackhole")
+    until(lambda: len(up(first)) == 2, "the join")
+    assert second.output.count(told) == 1 and untold not in second.output
+
+
+def test_a_member_is_told_when_udp_stops_passing(first, there, tmp_path):
+    second = joiner(there, tmp_path)
+    until(lambda: second.events("m0", "started"), "the join")
+    there.ip(f"rule add to {HERE} ipproto udp sport 7000 blackhole")
+    until(lambda: NO_UDP in second.output, "the warning")

@@ -22,6 +22,7 @@ _LINES = {
     "variables_differ": "Warning: the problem reads {names}, which had another value when the run began. If the "
     "fitness depends on that, this machine's scores are wrong; `problem.environment` would have refused it.",
     "applying": "Looking for a ring to join. If none has been started, `evoring start` does that.",
+    "unreachable": "Warning: {message}.",
     "joined": "Joined the ring.",
     "removed": "This id is a member no longer. Joining as a new peer.",
     "few_copies": "Warning: only {holders} of the peers that stay could take copies; the rest are down or have failing "

@@ -89,7 +89,7 @@ class Dialer:
                 async with asyncio.timeout(within_s):
                     while (target := self._resolver.known(address)) is None:
                         await asyncio.sleep(within_s / 50)
-                    connection = opened.enter_context(await _connect(self.local_ip, target, STREAM_SEGMENT_BYTES))
+                    connection = opened.enter_context(await connect(self.local_ip, target, STREAM_SEGMENT_BYTES))
                 key = os.urandom(StreamCipher.KEY_BYTES)
                 connection.send(self.postmaster.seal(address, key, Kind.STREAM))
                 opened.pop_all()
@@ -181,7 +181,7 @@ class Link(asyncio.Protocol):
         loop = asyncio.get_running_loop()
         try:
             async with asyncio.timeout(CONNECT_S):
-                connection = await _connect(self._dialer.local_ip, target)
+                connection = await connect(self._dialer.local_ip, target)
             self._is_dialing = False
             await loop.create_connection(lambda: self, sock=connection)
         except OSError as error:
@@ -196,7 +196,7 @@ class Link(asyncio.Protocol):
         self._dialer.ended(self._address, isinstance(cause, ConnectionError))
 
 
-async def _connect(local_ip: str, target: Target, segment_bytes: int = 0) -> socket.socket:
+async def connect(local_ip: str, target: Target, segment_bytes: int = 0) -> socket.socket:
     with contextlib.ExitStack() as opened:
         connection = opened.enter_context(socket.socket(socket.AF_INET6 if ":" in target[0] else socket.AF_INET))
         _prepare_to_dial(connection, local_ip)

@@ -52,6 +52,7 @@ class Kind(enum.IntEnum):
     SEED_STREAM = 11
     CHALLENGE = 12
     RESPONSE = 13
+    REACH = 14
 
 
 _UNBOUND = {

@@ -14,6 +14,7 @@ from evoring.host.network.envelope import SALT, WIRE_VERSION, Kind, Postmaster, 
 from evoring.host.network.handshake import Handshake
 from evoring.host.network.packer import Packer
 from evoring.host.network.pieces import Parcel, Pieces, Poll, decode, encode
+from evoring.host.network.reach import Reach
 from evoring.host.network.receiver import Receiver
 from evoring.host.network.resolver import Resolver, Target
 from evoring.host.network.sender import Sender
@@ -49,6 +50,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._resolver = Resolver(self._family)
         local_ip = endpoint.listener.getsockname()[0]
         self._dialer = Dialer(local_ip, self._postmaster, self._resolver, self._on_writable, self._on_disconnect)
+        self.reach = Reach(run.secret, endpoint, self._resolver, self._transmit)
         self.dial_stream = self._dialer.dial_stream
         self.on_bundle_message: Callable[[memoryview], None] = lambda message: None
         self.sender, self.receiver = Sender(self.address, self._dialer, self._send_small), Receiver()
@@ -91,11 +93,14 @@ class SocketNetwork(asyncio.DatagramProtocol):
             self.challenges.if_fresh(data, addr, partial(self._hear, payload))
         elif len(data) > 1 and data[1] in (Kind.CHALLENGE, Kind.RESPONSE):
             self.challenges.receive(data, addr)
+        elif len(data) > 1 and data[1] == Kind.REACH:
+            self.reach.receive(data, addr)
 
     def close(self) -> None:
         self._is_closed = True
         self._sweeper.cancel()
         self.challenges.close()
+        self.reach.close()
         self._resolver.close()
         self.sender.close()
         self._dialer.close()
