@@ -106,7 +106,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         epoch=config.epoch,
         members=tuple(config.everyone),
         margin=members.margin,
-        joining=tuple(config.staying - config.voters),
+        joining=tuple(config.staying - config.voters - config.observers),
         leaving=tuple(config.everyone - config.staying),
         settings=config.settings,
         since_improvement_s=stall.seconds(node.progress.elapsed_s) if run_state.best else None,
@@ -137,6 +137,7 @@ def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Rin
     table = fetched or node.progress.snapshot()
     rows = {row.peer: row for row in table.rows}
     done, retired = peerset.unpack(run_state.done), run_state.given_up
+    settled = members.config.voters | members.config.observers
 
     def member(peer: int) -> views.Member:
         member_state, row = members.rows.get(peer), rows.get(peer)
@@ -157,7 +158,7 @@ def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Rin
             times_recovered=row.losses.recovered if row else 0,
             times_lost=row.losses.lost if row else 0,
             last_loss=(row.losses.last or None) if row else None,
-            role="draining" if not members.stays(peer) else "active" if members.config.by_id[peer].voter else "joining",
+            role="draining" if not members.stays(peer) else "active" if peer in settled else "joining",
             failures=row.failures if row else 0,
             failing_share=signs.failing_percent / 100,
             cost_s=signs.cost_ms / 1000 or None,

@@ -12,6 +12,7 @@ import hashlib
 import heapq
 import itertools
 import zlib
+from collections import Counter
 from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -38,6 +39,7 @@ FIELDS_ALWAYS_HASHED = 16
 WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours when a peer leaves
 EVER_WIDEST_SHARES = 3.0  # joins make the shares smaller, and must not set that off
 EVEN_SHARES = 1.5
+LEAST_MACHINES = 3  # with fewer, one has half of the votes however they are shared
 
 Span = tuple[int, int]  # a segment's first key, and the next segment's
 Version = tuple[int, int]  # an epoch, and a digest of its config
@@ -171,6 +173,18 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         return peerset.of(member.id for member in self.members if not member.leaving)
 
     @functools.cached_property
+    def observers(self) -> PeerSet:
+        """Members that stay without a vote, since one more would give their machine half of them."""
+        full = self.vote_limits(self.voters & self.staying)
+        return peerset.of(id for id in self.staying - self.voters if self.by_id[id].place.host in full)
+
+    def vote_limits(self, voters: PeerSet) -> dict[str, int]:
+        """The most votes that a machine may have, for those that have so many or more among these members."""
+        votes = Counter(self.by_id[id].place.host or id for id in voters)
+        limits = {host: len(voters) - count - 1 for host, count in votes.items() if isinstance(host, str)}
+        return {host: most for host, most in limits.items() if votes[host] >= most and len(votes) >= LEAST_MACHINES}
+
+    @functools.cached_property
     def zones(self) -> dict[str, frozenset[int]]:
         """The members of each zone, by name. Those without a label are under the empty name."""
         zones: dict[str, list[int]] = {}
@@ -293,13 +307,15 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         """Whether these peers are a majority both of the voters and of all members.
 
         Members that do not vote yet count too, so that a few old voters cannot give up or leave behind the rest.
+        Observers do not, or their machine would be needed after all.
         """
-        return peerset.is_majority(peers, (self.voters, self.everyone))
+        return peerset.is_majority(peers, (self.voters, self.everyone - self.observers))
 
     def may_retire_others(self, peers: PeerSet) -> bool:
         """Members that had notice and have given up their votes were expected to go, so their absence is no split."""
         resigned = peerset.of(each.id for each in self.members if each.leaving == Leaving.ON_EXIT and not each.voter)
-        return self.is_larger_side(peers) or peerset.is_majority(peers, (self.voters, self.everyone - resigned))
+        counted = self.everyone - self.observers - resigned
+        return self.is_larger_side(peers) or peerset.is_majority(peers, (self.voters, counted))
 
     def with_members(self, members: list[Member]) -> "Config":
         members.sort(key=_clockwise)

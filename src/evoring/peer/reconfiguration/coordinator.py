@@ -93,7 +93,7 @@ class Coordinator:
         ctx, config = self._ctx, self._ctx.config
         if self._looked_ahead_in != config.version and self._register.run_state.agreement.accepted is None:
             self._looked_ahead_in = config.version
-            in_between = config.everyone - (config.staying & config.voters)
+            in_between = config.everyone - (config.staying & config.voters) - config.observers
             is_bound_to_change = self._reconfigurer.has_slow_disks and in_between
             if is_bound_to_change and self._register.caught_up and usual_hub(ctx, Hub.MEMBERS) == ctx.me:
                 self._reconfigurer.promise_ahead()

@@ -83,7 +83,7 @@ def forgotten_if_replaced(config: Config) -> Config:
     """Forgets the lost zone once most of its former number vote there again, or the ring has its former size."""
     if (lost := config.lost_zone) is None:
         return config
-    voters = config.voters & config.staying
+    voters = config.voters & config.staying | config.observers
     if 2 * len(voters & peerset.of(config.zones.get(lost.name, ()))) > lost.members:
         return replace(config, lost_zone=None, worn=())
     if len(voters) < lost.ring_members:

@@ -80,14 +80,18 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
         voters = remaining
     else:
         removed = NOBODY
+    if peerset.is_majority(seen.caught_up, (fewer := voters - _surplus(config, voters & staying, seen.caught_up),)):
+        voters = fewer
 
     def changed(member: Member) -> Member:
         how = member.leaving or Leaving.ON_EXIT if member.id in leaving else Leaving.NO
         return replace(member, voter=member.id in voters, leaving=how)
 
     following = config
-    if (voters, leaving) != (config.voters, config.everyone - config.staying):
+    if voters - config.voters or leaving != config.everyone - config.staying:
         following = config.with_members([changed(member) for member in config.members])
+    elif voters != config.voters:  # which must move no copy
+        following = replace(config, members=tuple(map(changed, config.members)))
     if removed:
         following = removing(following, list(removed), list(removed & retired), seen.totals)
     following = lost_zones.forgotten_if_replaced(following)
@@ -97,6 +101,15 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
         following = replace(following, committee=peerset.pack(wanted))
     joined = _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
     return lost_zones.after_joins(following, joined, seen.up)
+
+
+def _surplus(config: Config, voters: PeerSet, able: PeerSet) -> PeerSet:
+    """Those that would give a machine half of the votes. Its present voters come first, so a crash moves no vote."""
+    surplus: list[int] = []
+    for host, most in config.vote_limits(voters).items():
+        there = (id for id in voters if config.place_of(id).host == host)
+        surplus += sorted(there, key=lambda id: (id not in config.voters, id not in able, id))[most:]
+    return peerset.of(surplus)
 
 
 def can_vote_alone(voters: PeerSet, able: PeerSet) -> bool:

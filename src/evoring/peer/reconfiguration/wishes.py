@@ -75,7 +75,7 @@ class Wishes:
                 if not self._is_met(wish, member) or member.place != ctx.place:
                     # A hub that fails is silent, and the wish may change meanwhile.
                     await within(ASK_S + members.size / 300, self._coordinator.ask())
-                elif member.voter and not member.leaving and self._leaves_at == math.inf:
+                elif self._has_its_say(wish, member) and not member.leaving and self._leaves_at == math.inf:
                     await self._wake.wait(3600)
                     continue
             # Results may keep coming, and a hand-over is complete only between two of them.
@@ -105,4 +105,8 @@ class Wishes:
             return False
         if wish >= Wish.LEAVE:
             return bool(member.leaving) and not (wish == Wish.RESIGN and member.voter)
-        return wish == Wish.NONE or member.voter or bool(member.leaving)
+        return wish == Wish.NONE or self._has_its_say(wish, member) or bool(member.leaving)
+
+    def _has_its_say(self, wish: Wish, member: Member) -> bool:
+        """An observer's wish stays in its row, for when its machine may have another vote."""
+        return member.voter or (wish == Wish.VOTE and member.id in self._ctx.config.observers)

@@ -9,6 +9,7 @@ from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
@@ -115,6 +116,8 @@ class Epochs:
         layouts = groupby(changes, key=lambda change: change[1].members)
         # The first config moves nothing, since nothing was there.
         self.moves = [next(same)[0] for _, same in layouts][2:]  # when the members changed
+        holdings = {tuple(replace(each, voter=False) for each in config.members) for config in self._configs}
+        self.have_moved_copies = len(holdings - {()}) > 1  # a change of votes moves none
 
     def at(self, time: float) -> Config:
         return self._configs[max(0, bisect(self._times, time) - 1)]

@@ -1,10 +1,11 @@
 """The members change only as they were asked to, by a majority, in one line of configs; and every change completes."""
 
+from collections import Counter
 from collections.abc import Iterator
 from math import inf
 
 from evoring.peer.membership import peerset
-from evoring.peer.membership.config import Leaving
+from evoring.peer.membership.config import Config, Leaving
 from evoring.proving.check.departures import by_standing_order
 from evoring.proving.check.epochs import Epoch
 from evoring.proving.check.extent import HAND_OVER_S
@@ -80,11 +81,24 @@ def _given_up_by_few(facts: Facts) -> Iterator[Breach]:
             continue
         heard, configs = in_reach_of(facts, event.peer, time), facts.epochs.during(time - QUIET_S, time)
         # One that is retired counts until it is removed, since only then are all sides sure to know of it.
-        counted = [each.everyone for each in configs]
+        counted = [each.everyone - _observers(each) for each in configs]
         if event.event == "retired":  # which needs none that had notice and gave up its vote
-            counted += [peerset.of(m.id for m in c.members if m.voter or m.leaving != Leaving.ON_EXIT) for c in configs]
+            needed = (peerset.of(m.id for m in c.members if m.voter or m.leaving != Leaving.ON_EXIT) for c in configs)
+            counted += [each - _observers(config) for each, config in zip(needed, configs, strict=True)]
         if not any(facts.is_majority(heard, time, [each]) for each in counted):
             yield facts.breach(time, event.peer, f"logged {event.event} on the smaller side, with peers {heard}")
+
+
+def _votes(config: Config) -> Counter[str | int]:
+    """By machine. Empty if there are fewer than three."""
+    votes = Counter[str | int](m.place.host or m.id for m in config.members if m.voter and not m.leaving)
+    return votes if len(votes) >= 3 else Counter()
+
+
+def _observers(config: Config) -> peerset.PeerSet:
+    """Whose vote would give their machine half."""
+    votes, waiting = _votes(config), (m for m in config.members if not (m.voter or m.leaving))
+    return peerset.of(m.id for m in waiting if votes and 2 * (votes[m.place.host] + 1) >= votes.total() + 1)
 
 
 def _unasked_retirements(facts: Facts) -> Iterator[Breach]:
@@ -149,11 +163,12 @@ def _former_members_in_status(facts: Facts) -> Iterator[Breach]:
 
 def _unfinished_changes(facts: Facts, audit: float) -> Iterator[Breach]:
     config = facts.epochs.at(audit)
+    settled = config.voters | _observers(config)
     for peer in range(facts.peers) if config.is_started else ():
         process = facts.machines.running(peer, audit - QUIET_S, audit)
         member = config.by_id.get(process.id) if process and process.id is not None else None
         is_new = process is not None and audit - QUIET_S < process.first("joined") < inf
-        if process and not is_new and (member is None or not member.voter or member.leaving):
+        if process and not is_new and (member is None or member.id not in settled or member.leaving):
             state = "no member" if member is None else "still leaving" if member.leaving else "no voter"
             yield facts.breach(audit, peer, f"has been up since {facts.when(process.begin)}, and is {state}")
     for call in facts.answered("retire", "drain"):

@@ -95,7 +95,8 @@ def holders_of_everything(facts: Facts, disks: list[Holdings]) -> dict[str, list
 def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     """Spare copies outlast a fault for a while, so this is judged only where no peer has stood in for another."""
     has_failed = any(process.exit for process in facts.machines.processes)
-    if has_failed or facts.epochs.moves or any(each.fault.kind not in HARMLESS for each in facts.conditions.all):
+    is_harmed = any(each.fault.kind not in HARMLESS for each in facts.conditions.all)
+    if has_failed or is_harmed or facts.epochs.have_moved_copies:
         return
     segments = {id: facts.segment(id, disk.time) for disk in disks for id in disk.ids}
     # The first results all become entries, and come from the segments whose owners were first to grant claims.
