@@ -28,3 +28,21 @@ One mechanism copies the build, the snapshot, the inputs and a backup: a list of
 The launcher is found by a lock that it inherits, and the peers by theirs, so `down` also stops peers whose launcher was killed.
 
 **A wrong guess.** The folder of `up` has no peers, and the snapshot recognizes a ring's folder by its launcher's lock. So the first `update` took `runs/hill/fleet.json` for an edit of the project. `up` now takes that same lock. It also ignores the list of hosts, which tends to lie in the project.
+
+## Upgrades
+
+Two versions of the protocol never talk. Letting them would take about 1,500 lines, and every later change of a message would need two forms. So `up` copies and checks the new build while the old one runs, stops all hosts, and starts all. It does not if most members are not ready, since the rest would then lack a majority.
+
+**Reads after the restart.** A restarted peer may be on an old disk, so after all have restarted they must hear from every voter. With one member down for days, an upgrade would end all reads until it was retired. Three ways out were weighed:
+
+| Option | Verdict |
+|---|---|
+| Retire the absent member first | Gives up its disk for the sake of an upgrade |
+| Count a majority of successors that carry the same crash vector | Unsafe. A twin can catch up between one peer's end and its successor's start, and the successor's higher count then hides that twin from the crash vector |
+| The successor takes the old number plus one, and counts at once | Chosen. Every twin outranks it, so it is exactly a process that was paused |
+
+The old process logs a token as its last event. The agent, which has watched that process end, hands it to the launcher in a variable, and the launcher gives it to the first new process only. That takes it only if the folder's mark and number of commits are unchanged. The token carries the ring's clock too, since no new era begins. `down` and a later `up` have no token, since anything may happen to a disk in between.
+
+`tests/peer/test_handover.py` has both cases: reads go on with a member down, and a successor does not count once a twin has confirmed a best without it.
+
+**A lone upgrade.** A peer knocked only at its `--join` addresses, for a quarter of a second, before it converted its folder. One that had no such address, or only those that its launcher had last seen, converted the folder and was then neither in the ring nor able to go back. A peer whose folder is yet to be converted now knocks for 3.5 s at every address that it knows, and at whoever calls it. One answer from its own release ends the wait, so a straggler of the old release cannot hold up the rest.
