@@ -51,6 +51,7 @@ command("report", "report:report", "Write one offline page of the front, the nic
 command("backup", "backup:backup", "Copy a live or stopped run to a folder, or add what is new to such a copy.")
 command("restore", "backup:restore", "Make a folder from which a backed-up run goes on, on any number of machines.")
 command("failures", "history:failures", "Show why evaluations fail, by cause.")
+command("logs", "logs:logs", "Show what peers and evaluations have printed.")
 command("reevaluate", "reevaluate:reevaluate", "Rank the leaders by repeated evaluation, for a noisy fitness.")
 command("predict", "predict:predict", "Apply an exported pitch network to a flight log.")
 command("plot", "plot:plot", "Draw the progress of the search, and predicted against true pitch.")

@@ -7,11 +7,13 @@ import math
 import os
 import reprlib
 import sys
+import textwrap
 import traceback
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial, reduce
 from pathlib import Path
 from random import Random
+from subprocess import CalledProcessError, TimeoutExpired
 from typing import Any, SupportsFloat
 
 import msgspec
@@ -27,6 +29,7 @@ from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.generations import QUESTION, Distribution, Draw, decode_question
 from evoring.model.record import Record, Traits, seal, shown
 from evoring.model.search import ProblemSettings
+from evoring.system.taps import TAIL_BYTES
 
 ERROR_CHARACTERS = 1000
 TRACEBACK_CHARACTERS = 8000
@@ -308,7 +311,15 @@ def describe(error: BaseException) -> tuple[str, str]:
     line = str(described) if isinstance(error, EvoringError) else f"{type(error).__name__}: {described}"
     line = " ".join(line[:ERROR_CHARACTERS].split()).removesuffix(":")
     frames = "".join(described.format()) if described.stack else ""
-    return _encodable(line), _encodable(frames[-TRACEBACK_CHARACTERS:])
+    return _encodable(line), _encodable(_captured_by(error) + frames[-TRACEBACK_CHARACTERS:])
+
+
+def _captured_by(error: BaseException) -> str:
+    """What `subprocess` has captured is in no log."""
+    streams = (error.output, error.stderr) if isinstance(error, CalledProcessError | TimeoutExpired) else ()
+    tails = (each[-TAIL_BYTES:] for each in streams if isinstance(each, bytes | str))
+    printed = "\n".join(each.decode(errors="replace") if isinstance(each, bytes) else each for each in tails).strip()
+    return f"The program's last output:\n{textwrap.indent(printed, '> ')}\n" if printed else ""
 
 
 def _weights(weights: object) -> bytes:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from evoring.evaluate.workers.arena import Block
 from evoring.model.candidate import Metrics
 from evoring.model.record import Bundle, Record, Subject, Traits
+from evoring.system import taps
 from evoring.system.framing import LENGTH
 
 BATCH_S = 0.25  # the shortest time between two looks
@@ -30,7 +31,8 @@ TRIAL = 3  # here begin the `TrialFields`
 ORDER = 7  # here begins the ticket that the worker took last
 TICKET = struct.Struct("qqiiq")  # the order's number, the count of orders to evaluate up to it, and its block
 TICKET_AT = 8 * ORDER
-SHARED_BYTES = TICKET_AT + TICKET.size
+PRINTING_AT = TICKET_AT + TICKET.size  # see `system/taps.py`
+SHARED_BYTES = PRINTING_AT + taps.SHARED_BYTES
 NO_JOB = -1
 CHECK_JOB = -2
 CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeats an earlier one
@@ -83,6 +85,10 @@ class TrialFields(ctypes.Structure):
 
 def trial_fields(words: memoryview) -> TrialFields:
     return TrialFields.from_buffer(words, 8 * TRIAL)
+
+
+def printing_in(words: memoryview) -> memoryview:
+    return words.cast("B")[PRINTING_AT : PRINTING_AT + taps.SHARED_BYTES]
 
 
 def progress_in(block: memoryview | None = None) -> memoryview:

@@ -90,7 +90,7 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
     slots = range(options.first_slot, options.first_slot + options.evaluators)
     environments = [environment | devices.environment_of(slot, run.problem.gpus) for slot in slots]
     try:
-        workers = start_workers(run.problem, environments, held, relay.inlet)
+        workers = start_workers(run.problem, environments, held, relay)
     except OSError as error:
         raise Unsure(f"cannot start an evaluator process: {error.strerror}") from None
     return Setup(folder, endpoint, http, workers, trials, relay, workspace, later_workspaces)

@@ -21,7 +21,7 @@ from evoring.model.record import REF_BYTES, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
 from evoring.system.bundles.format import CHUNK_BYTES
-from evoring.web import dashboard, late, limits, project
+from evoring.web import dashboard, late, limits, logs, project
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
 from evoring.web.bundles import send_weights
@@ -96,6 +96,7 @@ class Routes:
             "/v1/peers/*/call": {"POST": self._files_of_the_call},  # the dashboard's key may make any GET
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
+            "/v1/peer/log": {"POST": self._log},  # output may hold what the dashboard's key must not read
             "/v1/peer/snapshot": {"GET": self._snapshot},
             "/v1/project": {"POST": self._project},
             "/v1/project/bans": {"POST": self._bans},
@@ -180,6 +181,12 @@ class Routes:
         self.pages_budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
         async with self._downloads.of(lambda: self._api.full_page(after, partial)) as page:
             return await send(request, as_json(page))
+
+    async def _log(self, request: web.BaseRequest) -> web.StreamResponse:
+        wanted = await _read_json(request, logs.Wanted, default=b"{}")
+        self._budget.charge(limits.FULL_PAGE_PRICE_S if wanted.after is None else limits.LOOKUP_PRICE_S)
+        async with self._downloads.of(lambda: asyncio.to_thread(logs.read_own, wanted)) as found:
+            return await send(request, as_json(found))
 
     async def _snapshot(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(self._in_use)

@@ -123,7 +123,7 @@ class Taker:
         self._progress = channel.progress = protocol.progress_in(rows)
         self._words, self._fence, self._ring = channel.words, threading.Lock(), channel.ring
         self._seen = [0, 0]  # the counts of urgent and breeding posts at which their pipes were found empty
-        self._ticket = channel.words.cast("B")[protocol.TICKET_AT :]
+        self._ticket = channel.words.cast("B")[protocol.TICKET_AT : protocol.PRINTING_AT]
         self._readable = select.poll()
         self._readable.register(channel.stream, select.POLLIN)
         self._pipes = [io.FileIO(each) for each in socket.recv_fds(channel.doorbell, 1, 3)[1]]

@@ -8,6 +8,7 @@ import select
 import signal
 import socket
 import tempfile
+import textwrap
 import threading
 import time
 from collections import defaultdict
@@ -24,7 +25,7 @@ from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings
 from evoring.system.framing import LENGTH, Deframer, FrameTooLong
-from evoring.system.relay import STANDARD_ERROR
+from evoring.system.relay import STANDARD_ERROR, Relay
 
 LOAD_TIMEOUT_S = 600.0  # or the timeout of an evaluation, if that is longer
 CLOSE_S = 2.0
@@ -41,7 +42,7 @@ class WorkerProcess:
         self,
         settings: ProblemSettings,
         environment: Mapping[str, str],
-        output: int = STANDARD_ERROR,
+        output: Relay | None = None,
         server: ForkServer | None = None,
     ) -> None:
         self.server = server or ForkServer()
@@ -78,11 +79,18 @@ class WorkerProcess:
                 end.setblocking(False)
             descriptors = their_stream.fileno(), their_doorbell.fileno(), shared
             threads = dict.fromkeys(ONE_THREAD, str(settings.threads))
-            self.server.start_worker({**threads, **environment}, their_lifeline.fileno(), output, descriptors)
+            self._tap = output.tap(protocol.printing_in(self.words)) if output else None
+            inlet = theirs.enter_context(open(self._tap.inlet, "wb")).fileno() if self._tap else STANDARD_ERROR
+            self.server.start_worker({**threads, **environment}, their_lifeline.fileno(), inlet, descriptors)
             self._resources = ours.pop_all()
         self._server_starts = self.server.starts
         self._outgoing += LENGTH.pack(len(encoded)) + encoded
         self.flush()
+
+    def with_last_output(self, error: str, traceback: str, id: bytes | None = None) -> str:
+        """The traceback of a failure, behind what its job has printed last."""
+        printed = self.output.last_output(self._tap, id).strip() if self.output and self._tap else ""
+        return f"Its last output:\n{textwrap.indent(printed, '> ')}\n{traceback or error}" if printed else traceback
 
     def distrust_server(self) -> None:
         """What it has loaded may be out of date. Later workers come from a new one, unless they do so already."""
@@ -270,7 +278,7 @@ def start_workers(
     settings: ProblemSettings,
     environments: Sequence[Mapping[str, str]],
     held: contextlib.ExitStack,
-    output: int = STANDARD_ERROR,
+    output: Relay | None = None,
 ) -> list[WorkerProcess]:
     """Workers share a server if they have the same GPUs, since a library may note those when it is imported."""
     servers: defaultdict[tuple[str | None, ...], ForkServer] = defaultdict(ForkServer)

@@ -11,6 +11,8 @@ import os
 import signal
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from evoring.evaluate import protocol
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.doubts import Doubts
@@ -280,8 +282,15 @@ class Slot:
             elif reply.job == protocol.NO_JOB:
                 self._load_error = str(cannot_load(self._settings, reply.error))
             else:
-                self.outcomes.take_raised(reply)
+                self.outcomes.take_raised(self._with_output(reply))
         return len(replies)
+
+    def _with_output(self, raised: protocol.Raised) -> protocol.Raised:
+        if raised.infeasible:
+            return raised
+        return replace(
+            raised, traceback=self._process.with_last_output(raised.error, raised.traceback, raised.id or None)
+        )
 
     def _on_loaded(self, loaded: protocol.Loaded) -> None:
         """The user's files may have changed since the last worker read them."""
@@ -403,6 +412,7 @@ class Slot:
     def _account_for_death(self, ending: str | None, overdue: Failed | None) -> Failed:
         error = self._load_error or f"the evaluator process {ending or STUCK}"
         failure = overdue or Failed(self._process.running_job, error, "", self._running_s)
+        failure = replace(failure, traceback=self._process.with_last_output(failure.error, ""))
         if ending is None:  # the machine's fault, and no outcome of the job
             failure = Failed(failure.job, error, "", failure.seconds, began=False)
         if self._has_notice:

@@ -46,6 +46,7 @@ from evoring.evaluate.workers.writers import Writers
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
 from evoring.model.record import Record, Subject
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
+from evoring.system.taps import Marker
 
 T = TypeVar("T")
 
@@ -70,7 +71,7 @@ class Worker:
         self._channel = channel
         if inputs.project:
             channel.before_waiting = inputs.project.pause
-        self._problem = loaded
+        self._problem, self._mark_output = loaded, Marker(protocol.printing_in(channel.words)).begin
         self._peer: int | None = None
         self._previous = 0
         self._has_started, inputs.on_output = False, self._tell_output
@@ -159,6 +160,7 @@ class Worker:
 
     def _begin_evaluation(self, id: bytes) -> None:
         """It may wait for a turn, which is no part of the timeout."""
+        self._mark_output(id)
         self._inputs.enter(_EVALUATION, id)
         if self._noisy_scratch:
             self._noisy_scratch.begin()
@@ -226,6 +228,7 @@ class Worker:
     def _breed(self, order: protocol.BreedOrder) -> None:
         """The children share one write. A crash may lose them, and then others are bred in their place."""
         first, seed, counts, names = order
+        self._mark_output()
         job, rng, families = first, Random(int(seed, 16)), self._families(first, counts, names)
         for parents in families:
             job += self._breed_some(job, rng, itertools.chain([parents], families))
