@@ -138,6 +138,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Trust | [The wire envelope](wire-envelope.md) | A key for each process, and no handshake |
 | | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
+| | [Whose output is it](logs.md) | A pipe for each evaluator, with marks only once it has printed |
 | | [Fleets](fleets.md) | A client that copies the installed build through ssh; a planned restart counts as a pause |
 | | [Explaining a search](explaining-a-search.md) | A sample whose cost does not grow with the history; permutation importance of ranks, in the browser |
 | | [The dashboard](dashboard.md) | Each peer measures its own rate; one request waits for the finish |
