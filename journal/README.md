@@ -144,6 +144,9 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The dashboard](dashboard.md) | Each peer measures its own rate; one request waits for the finish |
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
 | | [Labels, notice and limits on real platforms](platforms.md) | Scripts find the zone; a pod uses all of its notice |
+| | [Wide machines](wide-machines.md) | A peer for each 1,280 results a second, with at least 32 evaluators |
+| | [Votes by machine](votes-by-machine.md) | A machine's surplus peers stay members without a vote |
+| | [Real networks](real-networks.md) | The launcher follows its address; a peer asks to be dialled back |
 | | [Invitations](invitations.md) | A run file with addresses; files by hash from any member; the caller gathers a backup, and gives up joiners only at the finish |
 | | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
 | | [Founding once](found-once.md), [the next members](next-config.md) | Applicants and a ticket; wishes and downtime in gossip rows |
