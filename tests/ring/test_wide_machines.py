@@ -4,6 +4,7 @@ import os
 import signal
 
 from evoring.client import Client
+from evoring.launch.addresses import reserve
 from tests.ring.harness import ask, evoring, is_of_an_intact_disk, saved_at, until, write_search
 
 FREE = "--port", 0, "--http-port", 0
@@ -40,3 +41,19 @@ def test_a_folder_with_one_peer_gains_siblings_and_keeps_them_all(tmp_path, laun
     assert ask("best", "--dir", folder)["fitness"] >= best
     again.process.terminate()
     again.wait()
+
+
+def test_a_wide_machine_has_its_copies_elsewhere_and_leaves_as_one(tmp_path, launch, held):
+    invitation, listen = tmp_path / "invitation.toml", f"127.0.0.1:{reserve('127.0.0.1', 0, held)}"
+    options = "--peers", 1, "--listen", listen, "--invitation", invitation
+    first = launch("run", write_search(tmp_path / "project"), *options, dir=tmp_path / "first")
+    until(invitation.exists, "the invitation")
+    options = "--host", "127.0.0.2", *FREE, "--evaluators", 3, "--peers", 3, "--leave-on-exit"
+    wide = launch("join", invitation, *options, dir=tmp_path / "wide")
+    until(lambda: len(members(wide) or ()) == 4, "the siblings")
+    submitted = [ask("submit", "--dir", tmp_path / "wide", f'{{"x": {x}}}') for x in range(10, 16)]
+    assert all(0 in each["holders"] for each in submitted)
+
+    wide.process.terminate()
+    assert wide.wait().count("has handed everything over") == 3
+    until(lambda: first.ask(0, Client.status).members == (0,), "the ring of one")
