@@ -52,6 +52,7 @@ from evoring.optimize.resuming import additions, giving, inputs, keeping, reads,
 from evoring.optimize.resuming.identities import namesakes_of, voucher_for
 from evoring.optimize.shipping import opening, packing
 from evoring.peer.orders import Evaluated, Failed
+from evoring.peer.winner.budget import SHORT_REPEATS
 from evoring.results import gathered
 from evoring.results.backup.mark import refuse_as_a_ring
 from evoring.results.finished import FinishedRing
@@ -276,7 +277,8 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         _require_unchanged(read)
         _note_failed_repeats(result.reevaluated if result else [])
         return
-    budget = request.reevaluations or max(result.evaluations // EVALUATIONS_PER_REPEAT, LEAST_REPEATS)
+    share = result.evaluations // EVALUATIONS_PER_REPEAT  # each is a call of its own, also if there are batches
+    budget = request.reevaluations or max(share // (run.problem.batch or 1), min(share, SHORT_REPEATS), LEAST_REPEATS)
     if (saved := outcome.saved_ranking(folder, result.evaluations)) is None or saved.budget != budget:
         _let_caller_interrupt()
         _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")

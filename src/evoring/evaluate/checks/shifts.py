@@ -69,7 +69,7 @@ class Shifts:
     ) -> None:
         self.baseline = run.reference.baseline.merged(kept.baseline)
         self.workers: Callable[[], Sequence[Subject]] = list  # the pool's, that are ready
-        self.slots = 1
+        self.slots = self.batch = 1  # a draw may take as long as a whole batch
         self.hold_results: Callable[[bool], None] = lambda holds: None  # tells its workers `holds_results`
         self._run, self._state, self._network = run, state, network
         self._is_needed: Callable[[], bool] = lambda: run.problem.noisy or has_varying_objective()
@@ -136,7 +136,7 @@ class Shifts:
             return
         self.hold_results(self.holds_results)
         self._results += (count := len(results.fitness))
-        self._credit = min(self._credit + count * SHARE, SPARE_DRAWS)
+        self._credit = min(self._credit + count * SHARE / self.batch, SPARE_DRAWS)
         span, self._latest = Flagged(min(results.began), order.peer), max(self._latest, *results.began)
         self._uncovered = min(self._uncovered or span, span)
         if not self._unchecked or span < self._unchecked:

@@ -103,6 +103,7 @@ class WorkerPool:
             check.state.pass_on = self._emit
             check.shifts.workers = lambda: [slot.requests for slot in self._slots if slot.is_ready]
             check.shifts.slots, check.shifts.hold_results = self.slots, self._queue.hold_results
+            check.shifts.batch = self.batch or 1
             check.network.is_evaluating = lambda: bool(self._queue.pending)
         self._keep_looking()
 

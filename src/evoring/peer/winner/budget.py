@@ -24,15 +24,16 @@ class Pace(NamedTuple):
     peers: int  # these two are of those that are up
     evaluators: int
     evaluation_s: float
+    batch: int = 1  # evaluations in one call of the problem, which may take no longer than one repeat
 
 
-def allowed(evaluations: int) -> float:
-    return max(SHARE * evaluations, min(SHORT_SHARE * evaluations, SHORT_REPEATS))
+def allowed(evaluations: int, batch: int = 1) -> float:
+    return max(SHARE * evaluations / batch, min(SHORT_SHARE * evaluations, SHORT_REPEATS))
 
 
-def during_the_run(contest: Contest, evaluations: int, may_have_its_target: bool) -> Plan | None:
+def during_the_run(contest: Contest, evaluations: int, may_have_its_target: bool, batch: int = 1) -> Plan | None:
     """None unless one is due. A winner, or a single draw beyond the target, calls for one once the run has doubled."""
-    earned = int((allowed(evaluations) - allowed(contest.evaluations)) / 2)
+    earned = int((allowed(evaluations, batch) - allowed(contest.evaluations, batch)) / 2)
     is_due = earned >= max(PER_PEER, min(GROWTH * contest.repeats, MOST))
     is_due &= evaluations >= SPACING * contest.evaluations
     if not (is_due or ((may_have_its_target or contest.winner) and evaluations > 2 * contest.evaluations)):
@@ -47,9 +48,9 @@ def at_the_end(contest: Contest, pace: Pace, is_stopped: bool) -> Plan | None:
     The search has ended, so the evaluators that have no part in a round idle. It may therefore take only as long as
     all of them would need for the repeats that are left.
     """
-    left = allowed(pace.evaluations) - contest.repeats
+    left = allowed(pace.evaluations, pace.batch) - contest.repeats
     if contest.closed > NO_END and left < PER_PEER and pace.evaluations > SPACING * contest.evaluations:
-        left = max(PER_PEER, allowed(pace.evaluations - contest.evaluations))  # an earlier end has used them up
+        left = max(PER_PEER, allowed(pace.evaluations - contest.evaluations, pace.batch))  # an earlier end has used them up
     waves = max(left / pace.evaluators, ENDING_S / pace.evaluation_s)  # evaluations, one after another
     waves = min(waves, STOPPING_S / pace.evaluation_s) if is_stopped else waves
     draws = waves * pace.evaluators / pace.peers  # that a peer has time for
