@@ -616,3 +616,5 @@ Two tests replace it. In `test_no_sync_of_a_bundle_waits_for_another_even_on_a_n
 Three tests in `test_bundles.py` and `test_group_commit.py` named the old order of syncs. They now demand the same syncs under the name `.syncing`, and two shared ones where they allowed three.
 
 Two set-ups met repeats of records, and neither change has had a second reader. `test_slow_evaluations_give_a_steady_throughput` now runs without repeats: with a record in every wave its true rate fell from 14 to 10 a minute, and the meter followed that. `test_a_record_that_waits_outlives_its_machine_with_its_parents` plants its leap in a new structure only, since it had landed in a repeat. Their limits are the same.
+
+`test_the_caller_makes_no_slow_import_while_its_ring_runs` looked when the launcher's process started. The import now overlaps that start, so the test looks when the launcher gets its request, before which it does nothing. Azure's mock in `tests/ring/fixtures/notice.py` also lists an event that has started, which must be no notice.

@@ -152,8 +152,11 @@ def test_the_death_of_the_fork_server_is_an_error():
 def test_the_caller_makes_no_slow_import_while_its_ring_runs(tmp_path):
     script = (
         "import sys, evoring\n"
+        "from contextlib import nullcontext\n"
+        "from types import SimpleNamespace\n"
         "from evoring.optimize import running\n"
-        "running._launcher = lambda *_: sys.exit(0 if 'evoring.optimize.outcome' in sys.modules else 3)\n"
+        "begin_the_ring = lambda request: sys.exit(0 if 'evoring.optimize.outcome' in sys.modules else 3)\n"
+        "running._launcher = lambda *_: nullcontext(SimpleNamespace(stdin=SimpleNamespace(write=begin_the_ring)))\n"
         "evoring.minimize(lambda x: x, evoring.Float(0, 1), evaluations=1, workers=1)\n"
         "sys.exit(4)\n"
     )

@@ -12,7 +12,6 @@ import math
 import operator
 import os
 import random
-import sys
 from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 
@@ -115,7 +114,7 @@ def _with_remedy(found: str | None, run: Run) -> str | None:
         name, declared = run.problem.objective_names[0], run.problem.measured or ()
         remedy = f"if it varies with the machine, as a time does, pass measured={json.dumps([*declared, name])}"
         return found if name in declared else f"{found} ({remedy})"
-    if found and found != OTHER_TRAITS and sys.flags.hash_randomization and "PYTHONHASHSEED" not in os.environ:
+    if found and " where it gave " in found and "PYTHONHASHSEED" not in os.environ:
         return f"{found} (if it depends on the order of a set of strings, sort that, or set PYTHONHASHSEED)"
     return f"{found} ({remedy})" if found == OTHER_TRAITS else found
 
