@@ -50,7 +50,8 @@ def at_the_end(contest: Contest, pace: Pace, is_stopped: bool) -> Plan | None:
     """
     left = allowed(pace.evaluations, pace.batch) - contest.repeats
     if contest.closed > NO_END and left < PER_PEER and pace.evaluations > SPACING * contest.evaluations:
-        left = max(PER_PEER, allowed(pace.evaluations - contest.evaluations, pace.batch))  # an earlier end has used them up
+        # An earlier end has used them up.
+        left = max(PER_PEER, allowed(pace.evaluations - contest.evaluations, pace.batch))
     waves = max(left / pace.evaluators, ENDING_S / pace.evaluation_s)  # evaluations, one after another
     waves = min(waves, STOPPING_S / pace.evaluation_s) if is_stopped else waves
     draws = waves * pace.evaluators / pace.peers  # that a peer has time for
