@@ -17,7 +17,7 @@ import functools
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar
+from typing import Any, ClassVar, Generic, TypeVar
 
 import msgspec
 
@@ -45,6 +45,8 @@ RELAYS_TRIED_IF_CROWDED = 2  # on a full core, a late confirmation seldom means 
 
 
 class Query(Request[Answer], frozen=True):
+    awaits_the_slow: ClassVar[bool] = True  # or else peers that are passed over count as silent, and are not asked
+
     def combine(self, answers: list[Answer]) -> Answer:
         """Must not depend on order or on repeats."""
         raise NotImplementedError
@@ -137,9 +139,9 @@ class ScatterGather:
 
     def _relays(self, group: list[int], count: int) -> Iterator[int]:
         """Draws distinct peers of a group, those first that are not suspected and that answered the latest poll."""
-        untried = list(group)
+        untried, members = list(group), self._ctx.members
         for _ in range(min(count, len(group))):
-            trusted = [peer for peer in untried if peer not in self._ctx.members.suspects] or untried
+            trusted = [peer for peer in untried if members.is_prompt(peer) and peer not in members.suspects] or untried
             relay = self._ctx.rng.choice([peer for peer in trusted if peer in self._reached] or trusted)
             untried.remove(relay)
             yield relay
@@ -173,7 +175,8 @@ class ScatterGather:
                 usual_s + is_last * self._ctx.store.patience_s,  # a vote waits for a sync
                 for_readers and not is_last,
             )
-            missing = [peer for peer in members.alive() if peer not in replies.answered]
+            spared = NOBODY if query.awaits_the_slow else members.unpolled - peerset.of([members.me])
+            missing = list(members.up - replies.answered - spared)
             if wave == 1:
                 self._doubt(missing)
             if not missing or (wave >= straggler_waves and members.is_majority(replies.answered)):

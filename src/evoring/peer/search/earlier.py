@@ -25,6 +25,7 @@ Keeper = tuple[float, int, int]  # a score, a peer, and the size in bytes
 
 
 class WhoKeeps(Query[list[Keeper]], frozen=True):
+    awaits_the_slow = False  # a result that is missed is evaluated again
     id: bytes
 
     def combine(self, answers: list[list[Keeper]]) -> list[Keeper]:
