@@ -33,6 +33,7 @@ from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.distribution import Owner
 from evoring.peer.inventory import Inventories
+from evoring.peer.island_replication.adoption import Adoption
 from evoring.peer.island_replication.manifest import SavedState
 from evoring.peer.island_replication.replica import SavedStateReplica
 from evoring.peer.island_replication.replicator import Replicator
@@ -160,8 +161,18 @@ class Node:
             self.history.is_falling_behind,
             self.restart.uncopied_commits,
         )
+        self.adoption = Adoption(
+            ctx, self.replicator, self.state.deferred, self.state.owed, lambda: bool(self.termination.reason())
+        )
         self.replica = SavedStateReplica(
-            ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching, self.offers, self.transfer
+            ctx,
+            self.snapshots,
+            self.replicator,
+            self._adopt,
+            self.adoption,
+            self.restart.is_fetching,
+            self.offers,
+            self.transfer,
         )
 
     def _wire_the_archive(self, scatter: ScatterGather) -> None:
@@ -341,7 +352,9 @@ class Node:
 
     def _adopt(self, owner: int, snapshot: SavedState) -> None:
         self.progress.note_former([(owner, account_in(snapshot.manifest.head))])
+        before = self.state.owed()
         self.state.adopt(snapshot)
+        self.adoption.defer(self.state.owed().keys() - before - {each.bundle for each in self.outbox.saved()})
         self.evaluates_until = max(self.evaluates_until, now())
 
     async def _without_a_catalogue(self, peers: PeerSet) -> set[int]:

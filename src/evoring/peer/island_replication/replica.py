@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable, Container
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.island_replication.adoption import Adoption
 from evoring.peer.island_replication.manifest import Manifest, SavedState, Session
 from evoring.peer.island_replication.messages import ISLANDS, ClaimHeir, Delta, GetManifest, Holding, Whole, Withdraw
 from evoring.peer.island_replication.passing import Copy, PassedOn
@@ -46,13 +47,14 @@ class SavedStateReplica(PassedOn):
         snapshots: SavedStateStore,
         replicator: Replicator,
         adopt: Callable[[int, SavedState], None],
+        adoption: Adoption,
         is_restoring: Callable[[], bool],
         offers: Offers,
         transfer: Transfer,
     ) -> None:
         super().__init__(ctx, offers, self._to_pass_on)
         self._transfer = transfer
-        self._adopt = adopt
+        self._adopt, self._adoption = adopt, adoption
         self._is_restoring = is_restoring
         self._adopted: set[tuple[int, Session]] = set()
         self._ctx = ctx
@@ -97,7 +99,8 @@ class SavedStateReplica(PassedOn):
 
     def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
         is_writing = self._changing and not self._ctx.store.has_just_failed  # a write may hang
-        return not is_writing and not self.has_orphans and super().has_handed_over(heirs)
+        is_adopting = self.has_orphans or self._adoption.is_under_way
+        return not is_writing and not is_adopting and super().has_handed_over(heirs)
 
     def _to_pass_on(self) -> dict[Copy, Manifest]:
         members = self._ctx.members
@@ -188,6 +191,7 @@ class SavedStateReplica(PassedOn):
                         vector = manifest.head.stamp.vector
                         lives = {each.session: each.evaluations for each in (*vector.earlier, vector.current)}
                         self._ctx.log("adopted", peer=owner, candidates=len(records), lives=lives)
+                await self._adoption.ended()
                 await self._replicator.until(lambda: not self._replicator.has_unsaved_results)
                 await self._discard(owner, [version for of, version in self._adopted if of == owner])
                 held = {(owner, each.version) for each in self._snapshots.of(owner)}

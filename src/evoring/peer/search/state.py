@@ -76,6 +76,7 @@ class State:
         self.reported = Watermark()
         self.folder = ctx.session  # names the folder that it runs in, unless that already has a name
         self.borrowed: set[bytes] = set()  # the bundles of migrants, which other peers answer for
+        self.deferred: set[bytes] = set()  # adopted ones that the holders are not to fetch yet; see `adoption`
         self.set_aside = Aside()
         self.unsynced: dict[int, float] = {}  # by job: since when its result has waited for its bundle's sync
         self._spooled: deque[tuple[int, Bundle]] = deque()  # of results, each with the last step that lacks it
@@ -253,7 +254,7 @@ class State:
         other_refs |= sessions | generation
         as_of = min([self._ctx.wall_clock(), *self.unsynced.values()])  # a restart says that later work is lost (P2)
         stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
-        owed, has = self.owed(), self._ctx.bundles.has
+        owed, has = self.owed(), self._is_for_the_holders
         bundled = _by_bundle(members.values()) if self.borrowed else {}
         set_aside = self.set_aside.saved(self.outbox.lost_elites())
         places = [*(ref for _, ref in set_aside.waiting), *self.islands.slots]
@@ -293,6 +294,9 @@ class State:
         return SavedState(
             Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled, self.islands.bars()
         )
+
+    def _is_for_the_holders(self, name: bytes) -> bool:
+        return self._ctx.bundles.has(name) and name not in self.deferred
 
     def _parents_to_save(self) -> dict[bytes, Record]:
         """Those of a wide child are other peers' results, and most such children end before the next commit.
