@@ -33,6 +33,6 @@ def test_adopted_weights_are_released_one_by_one_and_end_up_on_every_holder(is_k
             assert set(node.snapshots.manifests) <= set(nodes)
         return set(waiting)
 
-    faults = Leave(at_s=25, victims=(4,)), Retire(at_s=30, victims=(4,))
-    waiting = follow(heavy(5, size=100 * MB, cost_s=8.0, duration_s=110, faults=faults), script)[1]
+    faults = Leave(at_s=55, victims=(4,)), Retire(at_s=60, victims=(4,))
+    waiting = follow(heavy(5, size=100 * MB, cost_s=8.0, duration_s=140, faults=faults), script)[1]
     assert is_killed or len(waiting) > 1
