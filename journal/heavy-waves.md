@@ -89,4 +89,21 @@ A table of each peer's holders and fetches, every 8 s of that wave, showed three
 
 Passing on without asking the owner, and simply waiting for it to leave, was rejected by reading: two leavers that hold each other's states would wait for each other.
 
-**What is left.** Each holder of a leaver's state adopts it, and copies that to its own three holders. That is now most of a wave's bytes, and makes the others pause. One adopter would do, but the rest must then keep their copies until it has made its own.
+## Adopting a little at a time
+
+In all of `falcon-heavy` the worst fall was not in the wave, but at the zone's retirement: for 40 s nearly every peer had stopped evaluating. Each had adopted about seven bundles, and its holders count a version only with all its weights.
+So its own results waited behind 2 GB, and P2 made it pause.
+
+An adopter now takes everything at once, as before, but its manifests name the new weights as lacking. It releases one bundle, or 64 MB, whenever its holders have caught up (`island_replication/adoption.py`). The former member's copy stays on its disk until then. A leaver, a stopping run and a restarted peer release all at once.
+
+| Simulated, with only the clients that submit | Seed 0 | Seed 1 |
+|---|---|---|
+| Seconds in which peers had no room to begin an evaluation, summed: before, and now | 1,340, 923 | 1,149, 771 |
+| Leavers that missed their notice | 1, 3 of 6 | 4, 6 of 8 |
+
+The second row is worse in both, and two runs cannot tell whether that is chance. Adopting the candidates themselves a few at a time was rejected, since `lineages` would have lacked them for minutes.
+
+## What is left
+
+**That scenario's wave still misses its notice.** Its states have grown to 17 to 20 bundles by then. On seed 1, three peers stay in one of the two zones, and must take a copy of every state and entry. Their links are full from the first second to the last, while three peers of the other zone idle.
+Only smaller states would help. Each peer keeps the bests of 16 lineages, and each of a former member's holders adopts them, so one result can come to have twelve copies. One adopter would do, but the rest must then keep their copies until it has made its own.

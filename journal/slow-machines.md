@@ -40,11 +40,13 @@ Eight real peers on three busy cores, with slept evaluations of 0.2 s. Clients a
 
 - The first version waited 3 s for the others' reports. A peer on 3% of a core needed longer to read them, so it never said that it was slow. It now asks one peer at each look, and uses whatever has come.
 - When a delay on all links ended, two peers compared their own last slow calls with the others' first quick reports. The reports of the whole spell now count.
+- When all disks had been slow and recovered, the last to end its sync was passed over, and spare copies were made. A slowness that was shared now stays excused for as long again as that sync has taken.
+- Submits took 1.1 s, since the search for an earlier result waited for the slow peer. It now leaves that out, as it does a dead one.
 - Being spared may be all that makes a narrow link seem well, so each relapse at first doubled the 15 s for which a peer must be. That was removed: a mended peer could stay out for minutes, and the ring must be back to normal in 30 s. The link of 256 kbit/s stayed late by its peer's own copies.
 
 ## What is left
 
 - Until the flag is set, which takes 5 to 13 s, the ring suffers as before.
-- A submit's search for an earlier result still asks the slow peer, and waits up to 0.7 s for it.
+- A search for an id that its holders lack still asks the slow peer, and waits up to 0.7 s for it. So does a submit in a ring of over 32, whose searches share one poll.
 - A link that carries its own peer's copies but not the others' has the flag go on and off, every 20 to 25 s.
 - A peer that is slow by less than the thresholds, or one of over a quarter, is still waited for.
