@@ -65,6 +65,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Who used a file](who-used-a-file.md) | fanotify beside inotify, in place of guesses |
 | | [A call that touched nothing](untouched-calls.md) | It counts, whatever has happened in the project |
 | | [Calls that touch nothing share one watch](streaks.md) | One lock and one record for a streak of calls |
+| | [What a peer's own loop costs](peers-own-cost.md) | Cold caches set the cost; save only new ids; a trial of claims that travel beside the queue |
 | | [A real copy for each evaluator](isolation.md) | No watch where it is weakest: noisy runs that start programs |
 | | [What cannot be seen](what-cannot-be-seen.md) | Why some wrong scores are conditions, and where that argument failed |
 | | [When an update needs the user's word](rehearsed-updates.md) | Unless the text of `random` and `breed` proves that they change nothing |
