@@ -46,3 +46,19 @@ The old process logs a token as its last event. The agent, which has watched tha
 `tests/peer/test_handover.py` has both cases: reads go on with a member down, and a successor does not count once a twin has confirmed a best without it.
 
 **A lone upgrade.** A peer knocked only at its `--join` addresses, for a quarter of a second, before it converted its folder. One that had no such address, or only those that its launcher had last seen, converted the folder and was then neither in the ring nor able to go back. A peer whose folder is yet to be converted now knocks for 3.5 s at every address that it knows, and at whoever calls it. One answer from its own release ends the wait, so a straggler of the old release cannot hold up the rest.
+
+## A new fitness
+
+Mending a wrong score on five machines took 14 commands: stop, fork, and then kill, copy and join again on each.
+
+`update --rescore` is that fork, with no second import. The new run has the old one's secret, token and certificate, so clients' files stay good. It has another id, which enters the key of the peers' traffic, so an old peer that was cut off cannot give it a score. The id is the first run's, a count and a random part: the first names the certificate, and the count keeps an outdated folder of `up` from putting a host back.
+
+The new run file replaces the old in one step, after the hosts have been checked and before any stops. From then on a host is in one of three states, and any `up` takes it to the last: it runs the old run, its folder has been renamed, or it runs the new one with `--from` naming that folder. A host that was away is no special case, as the import waits for every old member's folder.
+
+| Option | Verdict |
+|---|---|
+| Each launcher forks in place when it hears a signed update | It would serve `join`, `launch` and `run` too. But launchers that share a folder would have to agree on moving it, each would have to follow a chain of successors from its own run file, and someone would have to start the new ring. Not built |
+| Back up, fork the backup, and restore | All data passes through one machine, and results between the backup and the stop are lost |
+| `up` moves each host's folder aside, and imports it | Chosen. It needs a fleet |
+
+**What the tests found.** A second rescoring was refused only while `status` said `importing`. With a host away it says `not_imported`, so the second went ahead, and every launcher then refused to fork half an import. And since an old client's file now reaches the new run, `backup` with it would have added new scores to a backup of the old run. It, `export` and `reevaluate` now compare the run's id.

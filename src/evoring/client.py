@@ -37,6 +37,7 @@ from evoring.model.tickets import Tickets
 from evoring.system.bundles.copies import Copies
 from evoring.system.bundles.unread import candidate_of, save_current, save_files, save_weights
 from evoring.web.link import Dropped, Endpoint, Link, Request
+from evoring.web.project import InUse
 
 T = TypeVar("T")
 AnyPage = TypeVar("AnyPage", views.Page, views.FullPage)
@@ -337,6 +338,9 @@ class Client:
 
     def this_peer(self) -> views.ThisPeer:
         return self._read("/v1/peer", views.ThisPeer)
+
+    def in_use(self) -> InUse:
+        return self._read("/v1/peer/snapshot", InUse)
 
     def islands(self) -> views.Islands:
         return self._read("/v1/peer/islands", views.Islands)

@@ -32,7 +32,7 @@ def test_an_upgrade_loses_nothing_and_answers_reads_while_a_member_is_down(hosts
 
     upgraded = next_release(hosts.hidden / "next")
     done = evoring("up", "--dir", ring, env=upgraded, code=1)
-    assert "Restarting 2 of the hosts" in done.stdout and "1 of the hosts failed:\n  h3" in done.stderr
+    assert "Restarting 2" in done.stdout and "1 of the hosts failed:\n  h3" in done.stderr
     assert ask("best", "--dir", ring, "--wait", 30)["id"] == acknowledged["id"]
     for each in (1, 2):
         assert events(hosts.place(each) / "ring/peer-m0/events.jsonl", "restart")[-1]["outcome"] == "resumed"

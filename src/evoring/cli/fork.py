@@ -71,7 +71,7 @@ def fork(
     refuse_existing(out)
     folders.refuse_half_an_import(old, folders_in)
     folders_in = folders_in or (run_file if is_backup(run_file) else None)
-    run = _forked(old, settings, (old.peers or None) if peers is None else peers, folders_in, search, rescore)
+    run = forked(old, settings, (old.peers or None) if peers is None else peers, folders_in, search, rescore)
     run = replace(run, fork=replace(run.fork, drop_peers=drop_peer, drop_code=drop_code))
     cost = describe(run, folders_in)
     write_new_run(_bound_to_its_backup(run, folders_in), out)
@@ -104,7 +104,7 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
     else:
         before = Backup.open(old).load_run() if is_backup(old) else RingFolder(old).load_run()
         count = len(folders.data_folders(old)) or local_peers(before) if peers is None else peers
-        run = _forked(before, load_search(file) if file else before, count, old, file)
+        run = forked(before, load_search(file) if file else before, count, old, file)
     is_of_gathered = not is_shared and gathered.stands_for_absent_disks(RingFolder(old))
     if is_of_gathered:
         folders.require_rest(old)
@@ -133,7 +133,7 @@ def describe(run: Run, old: Path | None) -> str:
     )
 
 
-def _forked(
+def forked(
     old: Run, search: Search, peers: int | None, folders_in: Path | None, file: Path | None, rescore: bool = False
 ) -> Run:
     """Old scores that are kept bring their baseline, so that the new peers are tested against them."""

@@ -4,10 +4,10 @@ import fcntl
 import glob
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from cyclopts import Parameter, validators
 from msgspec.structs import replace
@@ -37,6 +37,12 @@ PATIENCE_S = 120.0
 ANSWER_S = 15.0
 
 Port = Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=60000))]
+
+
+class Successor(NamedTuple):
+    run: Run
+    commit: Callable[[], None]  # makes it the folder's run
+
 
 _printing = threading.Lock()
 
@@ -84,22 +90,23 @@ def up(
     """
     refuse_as_a_ring(dir)
     folder, search = RingFolder(dir), load_search(search_file) if search_file else None
-    paths = {name: os.path.abspath(each) for name, each in (("hosts_file", hosts), ("ssh_config", ssh_config)) if each}
+    files = {"search_file": search_file, "hosts_file": hosts, "ssh_config": ssh_config}
+    paths = {name: os.path.abspath(each) for name, each in files.items() if each}
     given = {"python": python, "remote_dir": remote_dir, "evaluators": evaluators, "port": port, "http_port": http_port}
     fleet = _with_options(folder, paths | {name: value for name, value in given.items() if value})
     listed = read_hosts(Path(fleet.hosts_file))
     if not (search or folder.run_file.exists()):
         raise InvalidInput(f"{dir} holds no run; give the search file")
     folder.create()
-    with _alone_in(folder):
-        run = _run_in(folder, search and _ignoring(search, fleet, folder), search_file)
+    with alone_in(folder):
+        run = _run_in(folder, search and ignoring(search, fleet, folder), search_file)
         fleet = replace(fleet, name=fleet.name or run.run_id[:12], importer=_importer(folder, run, fleet, listed))
         remember(folder, fleet)
         folder.launched.touch()
-        failures = _bring_up(folder, fleet, listed, wait)
+        failures = bring_up(folder, fleet, listed, wait)
         if len(failures) < len(listed):
-            _conclude(folder, search, listed)
-    _require_all(failures, "Mend that, and repeat this command")
+            conclude(folder, search, listed)
+    require_all(failures, "Mend that, and repeat this command")
 
 
 def down(*, dir: Path) -> None:
@@ -111,19 +118,19 @@ def down(*, dir: Path) -> None:
         The folder that `evoring up` was given.
     """
     fleet = recall(folder := RingFolder(dir))
-    with _alone_in(folder), Rollout(folder, fleet, _tell) as rollout:
+    with alone_in(folder), Rollout(folder, fleet, _tell) as rollout:
         rollout.connect(fleet.hosts, create=False)
         rollout.bring_down()
-    _require_all(rollout.failures, "Peers may still run there, so repeat this command once that is mended")
+    require_all(rollout.failures, "Peers may still run there, so repeat this command once that is mended")
     say(f"All have stopped. `evoring up --dir {dir}` goes on.")
 
 
 def send_the_update(folder: RingFolder, has_new_packages: bool) -> None:
     """No peer runs on this machine, so none could pass it on. A host that is away gets it from the others."""
     fleet = recall(folder)
-    with _alone_in(folder):
+    with alone_in(folder):
         if has_new_packages:
-            _bring_up(folder, fleet, read_hosts(Path(fleet.hosts_file)), PATIENCE_S)
+            bring_up(folder, fleet, read_hosts(Path(fleet.hosts_file)), PATIENCE_S)
             return
         with Rollout(folder, fleet, _tell) as rollout:
             rollout.connect(fleet.hosts, create=False)
@@ -145,7 +152,7 @@ def _with_options(folder: RingFolder, given: dict[str, str | int]) -> Fleet:
 
 
 @contextmanager
-def _alone_in(folder: RingFolder) -> Iterator[None]:
+def alone_in(folder: RingFolder) -> Iterator[None]:
     with (folder.path / LAUNCHER_LOCK).open("ab") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -154,7 +161,7 @@ def _alone_in(folder: RingFolder) -> Iterator[None]:
         yield
 
 
-def _ignoring(search: Search, fleet: Fleet, folder: RingFolder) -> Search:
+def ignoring(search: Search, fleet: Fleet, folder: RingFolder) -> Search:
     """The list of hosts often lies in the project, and an edit of it is none of the code."""
     home, held = search.problem.directory, folder.load_run().project.files if folder.run_file.exists() else {}
     paths = (Path(each) for each in (fleet.hosts_file, fleet.ssh_config) if Path(each).is_relative_to(home))
@@ -181,31 +188,39 @@ def _run_in(folder: RingFolder, search: Search | None, file: Path | None) -> Run
 
 def _importer(folder: RingFolder, run: Run, fleet: Fleet, listed: list[Host]) -> str:
     """One host is enough for a restore. It is the first of the file, until that no longer lists it."""
-    if not run.fork.run_id:
+    if not run.fork.run_id or run.rescorings:
         return ""
     if not (fleet.importer or is_backup(remembered(folder))):
         raise InvalidInput(f"the run in {folder.path} imports the folders of peers, which `up` cannot send")
     return fleet.importer if fleet.importer in {each.name for each in listed} else listed[0].name
 
 
-def _bring_up(folder: RingFolder, fleet: Fleet, listed: list[Host], patience_s: float) -> dict[str, str]:
+def bring_up(
+    folder: RingFolder, fleet: Fleet, listed: list[Host], patience_s: float, successor: Successor | None = None
+) -> dict[str, str]:
     def begin(client: Client, peers: int) -> None:
         if client.status().state == "waiting":
             client.start(peers)
 
-    with Rollout(folder, fleet, _tell) as rollout:
+    run, commit = successor or Successor(folder.load_run(), lambda: None)
+    with Rollout(folder, replace(fleet, importer="") if successor else fleet, _tell, run) as rollout:
         rollout.connect(listed, create=True)
         reached = (replace(each.host, address=each.address) for each in rollout.sessions)
         remember(folder, replace(fleet, hosts=tuple({each.name: each for each in (*fleet.hosts, *reached)}.values())))
-        rollout.bring_up({each.name for each in fleet.hosts} & {each.name for each in listed})
+        rollout.bring_up({each.name for each in fleet.hosts} & {each.name for each in listed}, commit)
         rollout.await_peers(begin, patience_s)
     return rollout.failures
 
 
-def _conclude(folder: RingFolder, search: Search | None, listed: list[Host]) -> None:
+def conclude(folder: RingFolder, search: Search | None, listed: list[Host]) -> None:
     """The file's stop rules apply when they change, so those of `evoring stop-rules` stand until then."""
     run, told = folder.load_run(), resume.told(folder)
     with Client(run, folder.contacts().http, patience_s=ANSWER_S) as client:
+        if (fleet := recall(folder)).rescoring == run.run_id:
+            client.status(member=True)  # the new run has begun
+            if fleet.settings:
+                client.configure(fleet.settings)
+            remember(folder, replace(fleet, rescoring="", settings={}))
         if search and search.stop != (told.stop if told else run.stop):
             client.set_stop_rules(search.stop)
             resume.remember(folder, search.stop)
@@ -227,7 +242,7 @@ def _forget_those_that_have_left(folder: RingFolder, listed: set[str], client: C
         )
 
 
-def _require_all(failures: dict[str, str], advice: str) -> None:
+def require_all(failures: dict[str, str], advice: str) -> None:
     if failures:
         hosts = {why: [name for name in sorted(failures) if failures[name] == why] for why in failures.values()}
         reasons = "".join(f"\n  {', '.join(names)}: {why}" for why, names in hosts.items())

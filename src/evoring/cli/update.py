@@ -3,8 +3,12 @@
 from collections.abc import Sequence
 from contextlib import nullcontext, suppress
 from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter, validators
 
 from evoring.cli.export import collect
+from evoring.cli.rescore import rescore as rescore_fleet
 from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.cli.up import send_the_update
 from evoring.evaluate.project import updates
@@ -24,7 +28,15 @@ from evoring.system.terminal import say
 PATIENCE_S = 90.0  # a joined machine asks one member for news every 15 s
 
 
-def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: Target = ANY) -> None:
+def update(
+    run_file: RunFile = None,
+    /,
+    *,
+    same_fitness: bool = False,
+    rescore: bool = False,
+    top: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
+    target: Target = ANY,
+) -> None:
     """Take a new snapshot of the project, check that it gives the run's best results their scores, and sign it.
 
     It succeeds once every peer has taken the snapshot up, and may be repeated until then.
@@ -33,7 +45,30 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     ----------
     same_fitness
         Your word that the edit changes no score, where the command cannot prove that.
+    rescore
+        For an edit that changes the fitness, in a ring of `evoring up`: score the results again, and go on from them.
+    top
+        With --rescore: keep only about so many of the best results.
     """
+    if (top and not rescore) or (rescore and same_fitness):
+        raise InvalidInput("give --same-fitness, or --rescore with or without --top")
+    if rescore:
+        if not (fleet := target.fleet()):
+            raise InvalidInput(
+                "--rescore needs the --dir of `evoring up`; any other ring takes `evoring fork --rescore`"
+            )
+        rescore_fleet(fleet, top)
+        return
+    try:
+        _update(run_file, same_fitness, target)
+    except InvalidInput as error:
+        advice = "\nIn a fleet, `evoring update --rescore` makes such a fork" * bool(
+            target.fleet() and "fork" in str(error)
+        )
+        raise InvalidInput(f"{error}{advice}") from None
+
+
+def _update(run_file: RunFile, same_fitness: bool, target: Target) -> None:
     run = target.load_run(run_file)
     if not run.operator:
         raise InvalidInput("this run has no operator's key, so its snapshot cannot change; `evoring fork` the run")

@@ -3,7 +3,7 @@
     builds/NAME/   a virtual environment with evoring and the run's packages; `build` links to the one that last ran
     project/       invitation.toml, the snapshot, and the declared inputs
     backup/        what the run imports, on one host
-    ring/          the launcher's folder
+    ring/          the launcher's folder; ring-ID/ is that of an earlier run, which `update --rescore` has replaced
     launcher.json  its process id, and a digest of all that it was started with; launcher.lock is held while it lives
     launcher.log   what it has printed
 
@@ -33,8 +33,11 @@ from evoring.launch.fetching import require_what_is_not_sent
 from evoring.launch.folder import RingFolder
 from evoring.launch.slot import Slot
 from evoring.launch.unsaved import unsaved
-from evoring.model.errors import EvoringError
+from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import load_run, write_private
+from evoring.model.search import Run
+from evoring.model.syncing import sync_name
+from evoring.results.fork.folders import data_folders, require_rest
 
 INVITATION = Path("project/invitation.toml")
 RECORD, LOCK, LOG = map(Path, ("launcher.json", "launcher.lock", "launcher.log"))
@@ -66,7 +69,9 @@ class Agent:
             importlib.import_module(f"evoring.{module}")
         INVITATION.parent.mkdir(exist_ok=True)
         write_private(INVITATION, invitation.encode(), overwrite=True)
-        require_what_is_not_sent(load_run(INVITATION))
+        require_what_is_not_sent(run := load_run(INVITATION))
+        if (held := self._other_run(run)) and held.rescorings >= run.rescorings:
+            raise InvalidInput(f"it has the run {held.run_id}; give `up` the folder that the last `update` was given")
         for data in self._ring.all_data():
             refuse_later_format(data)
         return _recorded().setup if _is_launcher_alive() or self._ring.any_running() else None
@@ -102,6 +107,11 @@ class Agent:
         """Unless a launcher runs. A new one takes over the peers that a killed one has left."""
         if _is_launcher_alive():
             return
+        if held := self._other_run(run := load_run(INVITATION)):
+            require_rest(self._ring.path)
+            sync_name(self._ring.path.rename(f"ring-{held.run_id}"))
+        if run.rescorings and data_folders(old := Path(f"ring-{run.fork.run_id}").absolute()):
+            options = [*options, f"--from={old}"]
         build = Path(sys.prefix)
         Path("draft").unlink(missing_ok=True)
         Path("draft").symlink_to(f"{BUILDS}/{build.name}")
@@ -144,6 +154,9 @@ class Agent:
             "http": [where.http for peer, where in places if self._ring.is_running(peer)],
             "last_words": words.rpartition("\n")[2],
         }
+
+    def _other_run(self, run: Run) -> Run | None:
+        return held if self._ring.run_file.exists() and (held := self._ring.load_run()).run_id != run.run_id else None
 
 
 def _recorded() -> _Launcher:

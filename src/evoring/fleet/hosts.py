@@ -2,6 +2,7 @@
 
 import re
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -25,6 +26,7 @@ class Host(msgspec.Struct, frozen=True):
 
 class Fleet(msgspec.Struct, frozen=True):
     name: str = ""  # of its folder on each host
+    search_file: str = ""
     hosts_file: str = ""
     ssh_config: str = ""
     python: str = ""
@@ -34,6 +36,8 @@ class Fleet(msgspec.Struct, frozen=True):
     evaluators: int = 0  # 0: one for each core
     hosts: tuple[Host, ...] = ()  # all that have been reached, until they are neither listed nor members
     importer: str = ""  # the name of the host that has been given the backup, if the run imports one
+    rescoring: str = ""  # the id of a run that `update --rescore` has made, until it has begun and has these settings
+    settings: dict[str, Any] = {}
 
 
 def read_hosts(path: Path) -> list[Host]:

@@ -30,7 +30,7 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.invitation import for_joiners, merged
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import STORE, write_run
-from evoring.model.search import Contacts, stays_inside
+from evoring.model.search import Contacts, Run, stays_inside
 from evoring.results.fork.folders import remembered
 
 T = TypeVar("T")
@@ -40,10 +40,10 @@ STRAGGLERS_S = 20.0  # after which a new run begins without them
 
 
 class Rollout:
-    def __init__(self, folder: RingFolder, fleet: Fleet, tell: Callable[[str], None]) -> None:
+    def __init__(self, folder: RingFolder, fleet: Fleet, tell: Callable[[str], None], run: Run | None = None) -> None:
         self.failures: dict[str, str] = {}  # by host
         self.sessions: list[Session] = []  # of the hosts that have not failed
-        self._folder, self._fleet, self._run, self._tell = folder, fleet, folder.load_run(), tell
+        self._folder, self._fleet, self._run, self._tell = folder, fleet, run or folder.load_run(), tell
         self._opened: list[Session] = []
 
     def __enter__(self) -> Self:
@@ -71,8 +71,11 @@ class Rollout:
         self._each(enter)
         self.sessions = [each for each in self.sessions if each.address]
 
-    def bring_up(self, members: set[str]) -> None:
-        """Raises Unsure if an upgrade would leave most of the hosts that have been `members` behind."""
+    def bring_up(self, members: set[str], commit: Callable[[], None]) -> None:
+        """Raises Unsure if an upgrade would leave most of the hosts that have been `members` behind.
+
+        `commit` is called before anything on a host changes.
+        """
         first_at = {each.address: each for each in reversed(self.sessions)}
         for each in [each for each in self.sessions if first_at[each.address] is not each]:
             self._fail(each, f"it is at {each.address}, like {first_at[each.address].host.name}")
@@ -85,15 +88,18 @@ class Rollout:
         current = [each for each in self.sessions if running[each] == setups[each]]
         if outdated and not current and 2 * (ready := len(members - self.failures.keys())) <= len(members):
             raise Unsure(
-                f"only {ready} of {len(members)} hosts are ready for the new build or settings, so none was restarted. "
+                f"only {ready} of {len(members)} hosts are ready for the change, so none was restarted. "
                 "Mend the others, or take them out of the ring and of the file"
             )
+        if not self.sessions:
+            return
         contacts = self._contacts()
-        self._folder.note_contacts(merged(contacts, self._folder.contacts()))
         joins = [word for each in contacts.peers for word in ("--join", each)]
         with _uninterrupted():
+            commit()
+            self._folder.note_contacts(merged(contacts, self._folder.contacts()))
             if outdated:
-                self._tell(f"Restarting {len(outdated)} of the hosts with the new build or settings.")
+                self._tell(f"Restarting {len(outdated)} of the hosts.")
                 doubts = self._each(lambda each: each.ask("stop"), outdated)
                 for each in filter(doubts.get, outdated):
                     self._tell(f"{each.host.name}: {doubts[each]}")

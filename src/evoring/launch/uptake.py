@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from evoring.client import Client
-from evoring.model.errors import EvoringError
+from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.search import Run
 from evoring.web.project import InUse
 
 ANSWER_S, PAUSE_S = 5.0, 0.5
@@ -47,7 +48,7 @@ class Uptake:
 
     def _ask(self, names: Iterable[str]) -> dict[str, InUse]:
         def ask(name: str) -> InUse | None:
-            with suppress(EvoringError), _Peer(self._run, self._addresses[name], timeout_s=ANSWER_S) as peer:
+            with suppress(EvoringError), Client(self._run, self._addresses[name], timeout_s=ANSWER_S) as peer:
                 if name in (peer.address, f"peer {peer.this_peer().id}"):  # another may have taken its address
                     return peer.in_use()
             return None
@@ -57,6 +58,10 @@ class Uptake:
             return {name: use for name, use in zip(asked, threads.map(ask, asked), strict=True) if use}
 
 
-class _Peer(Client):
-    def in_use(self) -> InUse:
-        return self._read("/v1/peer/snapshot", InUse)
+def require_the_run(run: Run, client: Client) -> None:
+    """A run that `update --rescore` has made answers to the files of the one before. Raises InvalidInput or Unsure."""
+    if (answering := client.in_use().run_id) not in ("", run.run_id):
+        raise InvalidInput(
+            f"the ring has been rescored, and is now the run {answering}. This needs that run's settings and code, so "
+            "give it the folder of `evoring up`, or a new client file"
+        )

@@ -234,6 +234,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     is_of_gathered: bool = False  # it imports the old ring's gathered result, and none of its peers' folders
     is_of_backup: bool = False  # likewise, it imports a backup that `--from` names
     backup_evaluations: int = 0  # of the backup that was named. One with fewer is older, and may lack its entries
+    drop_below: float | None = None  # results with a lower score in the old run are left out
 
     @property
     def imports_a_backup(self) -> bool:
@@ -320,6 +321,12 @@ class Run(Search, frozen=True, kw_only=True):
     def is_pitch(self) -> bool:
         """Whether the problem is the built-in one, or a subclass of it."""
         return self.problem.is_pitch or PITCH in self.identity
+
+    @property
+    def rescorings(self) -> int:
+        """How many runs have had its keys before it. `update --rescore` puts that after a dot in the id."""
+        number = self.run_id.partition(".")[2].partition(".")[0]
+        return int(number) if number.isdecimal() else 0
 
     def with_baseline(self, baseline: Baseline) -> "Run":
         return msgspec.structs.replace(self, reference=msgspec.structs.replace(self.reference, baseline=baseline))

@@ -39,6 +39,7 @@ class Authority:
     """Signs the certificates of one run."""
 
     def __init__(self, secret: str, run_id: str) -> None:
+        run_id = run_id.partition(".")[0]  # see `Run.rescorings`
         self._key = _derive_key(secret, f"authority {run_id}")
         self._peer_key = _derive_key(secret, f"peer {run_id}")
         self._name = _name(f"evoring run {run_id}")

@@ -166,6 +166,8 @@ class Part:
         return max([indexed, *map(self.seal.score, self.seal.entries())])
 
     def is_dropped(self, record: Record) -> bool:
+        if (least := self._fork.drop_below) is not None and record.fitness * self._fork.sign < least:
+            return True
         origin = record.open().origin
         return origin is not None and (origin.peer in self._fork.drop_peers or origin.code in self._fork.drop_code)
 
