@@ -26,6 +26,19 @@ It now shares the link to another zone with no leader or further copy, and one h
 
 Two guesses were wrong. The wait of migrants alone made nothing better, since those from just before the slowing were as many. And queueing no evaluation on a congested link changed nothing, since the next one begins within a second anyway; it was removed.
 
+### With the wide island
+
+It changed when results and migrants come, and the first scenario then failed on two of six seeds, with 16 and 18 s. The traces showed four smaller gaps, which are closed:
+
+- A burst left the window at 140 KB for over a second. It now fades in a quarter of a second, and is only 8 KB on a congested link.
+- A payload that took 0.45 s counted as a sign that the link works, and let three migrants in.
+- A migrant that came while a copy was under way waited for the next round.
+- Evaluation went on for a second although a migrant was stuck on the link.
+
+Eleven of twelve seeds now have 10 to 12 s, and one has 17 s. Pushes need no credit, and put about 100 KB on the link before it is known to be slow. The second scenario then has 7 to 18 s, and 9 to 11 s without pushes to the other zone.
+A result of 100 KB or more is pushed only within its zone, as one push to many peers would pass the limit by itself. The budget allows one in 3 s at that size, which is how often the listed best comes anyway.
+Both links are far below the limit that follows, so these are no breaches, but they show that a link's last third is still not used well.
+
 ## The limit
 
 A peer sends to another zone at least once a second, and calls a payload overdue after 0.5 s. It stops beginning evaluations 1 s after the last copy. Let r be the bytes of results that the ring's fastest peer makes in a second, and u those of one result of each of its evaluators.
@@ -36,7 +49,7 @@ No peer owns, and so takes in or forwards, more leaders than that peer makes. Th
 | Results made before it stops, and those then under way | 2 s × r + u |
 | As many migrants | 2 s × r + u |
 | Small leaders and further copies, which need no credit in the second before a payload is late: two remote copies, a hedge and a further holder | 4 s × r |
-| Windows, a probe of the link, and 12 s of heads, polls and pulls | About 0.5 MB |
+| Windows, a second's pushes, a probe of the link, and 12 s of heads, polls and pulls | About 0.5 MB |
 
 That is 8 s × r + 2 u + 0.5 MB. Three of the 15 s go to the wait for a round, round trips and the holder's sync, which leaves 12 s to carry it. Each later stretch of congestion begins with less.
 Bundles have no migrants and no writes without credit, but they share the link for the first 3.5 s, and their evaluations stop later, by admission or after 10 s. For them the same sum is only checked, and not derived.
@@ -48,7 +61,7 @@ It is sufficient, and not the least that would do. The two scenarios above pass 
 
 `ages_at_the_stated_limit` in `tests/peer/fixtures/shared_link.py` draws a ring from a seed, and slows its link to exactly the limit at a random moment. Rings have two or three zones, 1 to 16 evaluators a peer, evaluations of 0.1 to 8 s, and weights of 1 KB to 30 MB.
 
-On 40 rings, simulated from seed 132 on, the greatest age was 13 s. It was 10 s without bundles.
+On 40 rings, simulated from seed 132 on, the greatest age was 13 s. It was 10 s without bundles. On 40 more, from seed 1000 on, it was 11 s. With the wide island, 31 from seed 2000 on had at most 12 s.
 
 At first the test's link carried each part of a bundle, up to 4 MB, to its end, even if the fetch had yielded. Two rings had 22 and 35 s on that link, and 7 and 10 s once a part was 50 ms of the slow link's time.
 A real link also has bytes in its buffers that cannot be taken back, so this was checked only in the simulator. Datagrams cost nothing on the simulated link, and came to 20 KB/s for four peers in the narrowest case.

@@ -618,3 +618,7 @@ Three tests in `test_bundles.py` and `test_group_commit.py` named the old order 
 Two set-ups met repeats of records, and neither change has had a second reader. `test_slow_evaluations_give_a_steady_throughput` now runs without repeats: with a record in every wave its true rate fell from 14 to 10 a minute, and the meter followed that. `test_a_record_that_waits_outlives_its_machine_with_its_parents` plants its leap in a new structure only, since it had landed in a repeat. Their limits are the same.
 
 `test_the_caller_makes_no_slow_import_while_its_ring_runs` looked when the launcher's process started. The import now overlaps that start, so the test looks when the launcher gets its request, before which it does nothing. Azure's mock in `tests/ring/fixtures/notice.py` also lists an event that has started, which must be no notice.
+
+## A link of 35 KB/s beside the wide island
+
+The test of small results in `test_shared_link.py` was written before the wide island, on a link at 11% of what the guarantees ask. [Its pushes](a-link-that-slows.md#with-the-wide-island) take 3 s of that link. The test keeps its link and its workload by turning the wide island off, and runs with it on 50 KB/s.

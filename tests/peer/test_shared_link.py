@@ -40,8 +40,10 @@ def test_the_other_zone_stays_current_if_the_results_under_way_need_six_seconds_
     assert max(ages_and_evaluations(monkeypatch, 0.14, 200_000, seed, cost_s=2)[0]) < 15
 
 
-def test_so_it_does_with_small_results_whose_writes_are_hedged(monkeypatch):
-    assert max(ages_and_evaluations(monkeypatch, 0.035, 10_000)[0]) < 15
+@pytest.mark.parametrize(("mb_s", "wide"), [(0.035, False), (0.05, True)])
+def test_so_it_does_with_small_results_whose_writes_are_hedged(monkeypatch, mb_s, wide):
+    monkeypatch.setattr(shared_link, "ISLANDS", replace(shared_link.ISLANDS, wide=wide))
+    assert max(ages_and_evaluations(monkeypatch, mb_s, 10_000)[0]) < 15
 
 
 @pytest.mark.parametrize("seed", [0, 1, 5, 9, 28])

@@ -274,7 +274,8 @@ class Replicator:
         if not self._uplink.crossing.is_surely_congested or not self._awaits_another_zone():
             return False
         remote = (each for peer, each in self._confirmed.items() if self._ctx.is_remote(peer))
-        return not any(not self._lacks_news(each) or now() - each.taken_at < CROSSING_S for each in remote)
+        since = max(now() - CROSSING_S, self._migrant_at)
+        return all(self._lacks_news(each) and each.taken_at < since for each in remote)
 
     def _awaits_another_zone(self) -> bool:
         holders = self._tried.snapshot.manifest.head.stamp.holders if self._tried else ()
@@ -299,8 +300,12 @@ class Replicator:
             self._dirty.set()
         elif now() > self._beat_at - RESULTS_S:
             self.hurry.set()
+        self._hurry_across()
+
+    def _hurry_across(self) -> None:
+        """Large results go to another zone at once, so that few are left over if the link slows (P9)."""
         if self._admission.result_bytes >= LARGE_BYTES and self._awaits_another_zone():
-            self.hurry.set()  # so that few are left over if the link slows (P9)
+            self.hurry.set()
 
     def _note_a_migrant(self) -> None:
         self._migrant_at = now()
@@ -628,6 +633,8 @@ class Replicator:
         self._review_the_room()
         if stored == Stored.YES:
             self._hurry_the_bundles()
+            if self._ctx.is_remote(holder) and self._lacks_news(taken):
+                self._hurry_across()
 
     def _hurry_the_bundles(self) -> None:
         """While evaluators wait for the link, it must not wait for a holder's turn."""

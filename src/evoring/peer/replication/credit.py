@@ -107,7 +107,7 @@ class Uplink:
     def room_bytes(self, priority: Priority, receiver: int) -> int:
         room_bytes = self._room_bytes(priority, path := self._path_to(receiver))
         if self.crossing.is_remote(receiver) and priority not in (Priority.LAST_COPY, *FIRST_COPIES):
-            room_bytes = min(room_bytes, max(int(self.crossing.window_bytes(receiver)), LEAST_BATCH_BYTES))
+            room_bytes = min(room_bytes, int(self.crossing.window_bytes(receiver)))
         is_a_guess = path.measured_at == -math.inf and priority >= Priority.LEADERS  # which must not block the link
         return min(room_bytes, LEAST_BATCH_BYTES) if is_a_guess else room_bytes
 

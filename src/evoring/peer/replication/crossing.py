@@ -19,6 +19,8 @@ from evoring.peer.waiting import now, resolve
 
 WINDOW_S = 0.05  # beyond the slack, as is the next
 DOUBTFUL_S = 0.05
+FADING_S = 0.25
+LEAST_WINDOW_BYTES, CONGESTED_WINDOW_BYTES = 32_000, 8_000
 LARGE_BYTES = 100_000  # of one candidate
 OVERDUE_S = 0.5
 STILL_FULL_S = 0.3  # a payload that takes longer shows that the congestion is not over
@@ -39,7 +41,7 @@ class Crossing:
         self._doubtful_s = DOUBTFUL_S  # by the slack of when the link was last idle
         self._sent: list[tuple[float, int]] = []  # when and to whom, of the payloads on the link, oldest first
         self._longest_s = 0.0  # that a payload has taken in this congestion
-        self._carried_bytes, self._carried_at = 0.0, -math.inf  # a sum that fades in a second
+        self._carried_bytes, self._carried_at = 0.0, -math.inf  # a sum that fades
         self._next_arrival: asyncio.Future[None] | None = None
         self._turns: list[bool] = []  # for each batch under way that is not urgent: whether it can wait
         self._was_slow: dict[int, bool] = ctx.members.by_peer()  # by receiver: its last payload
@@ -70,10 +72,12 @@ class Crossing:
         return now() < self._congested_since + min(CATCH_UP_PER_DELAY * delay_s, CATCH_UP_S)
 
     def window_bytes(self, receiver: int) -> float:
-        return self._carried_lately() * (WINDOW_S + self._health.slack_for(receiver))
+        """A burst must not leave it wide, so the speed is that of the last moment."""
+        carried_bytes = self._carried_lately() / FADING_S * (WINDOW_S + self._health.slack_for(receiver))
+        return max(carried_bytes, CONGESTED_WINDOW_BYTES if self.is_congested else LEAST_WINDOW_BYTES)
 
     def _carried_lately(self) -> float:
-        return self._carried_bytes * math.exp(self._carried_at - now())
+        return self._carried_bytes * math.exp((self._carried_at - now()) / FADING_S)
 
     @contextlib.contextmanager
     def carrying(self, receiver: int, size_bytes: int = 0) -> Iterator[None]:
@@ -91,7 +95,7 @@ class Crossing:
             yield
             self._carried_bytes, self._carried_at = self._carried_lately() + size_bytes, now()
             self._was_slow[receiver] = now() - sent_at > STILL_FULL_S
-            if self._next_arrival:
+            if self._next_arrival and not self.is_doubtful:
                 resolve(self._next_arrival, None)
             if self.is_congested and now() - sent_at > STILL_FULL_S and self._members.is_alive(receiver):
                 self._congested_until = now() + CONGESTED_FOR_S
@@ -101,7 +105,7 @@ class Crossing:
             self._sent.remove((sent_at, receiver))
 
     async def admits_a_migrant(self) -> bool:
-        """Waits until a payload has crossed or is overdue, or until the link has long been idle."""
+        """Waits until a payload has crossed in good time or is overdue, or until the link has long been idle."""
         if self._next_arrival is None or self._next_arrival.done():
             self._next_arrival = asyncio.get_running_loop().create_future()
         if (await asyncio.wait([arrival := self._next_arrival], timeout=LONGEST_WAIT_S))[1] and self._sent:

@@ -17,7 +17,7 @@ from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import Trend
 from evoring.peer.island_replication.replicator import Replicator
-from evoring.peer.replication.crossing import Crossing
+from evoring.peer.replication.crossing import LARGE_BYTES, Crossing
 from evoring.peer.rpc.calls import Request
 from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.search.islands import Islands
@@ -90,12 +90,17 @@ class Pushes:
     def _has_room_for(self, peer: int) -> bool:
         ctx = self._ctx
         is_slow = ctx.health.has_poor_link(peer) or not ctx.members.is_prompt(peer)
-        return not (is_slow or (self._crossing.is_doubtful and ctx.is_remote(peer)))
+        is_a_risk = self._crossing.is_doubtful or self._size_bytes >= LARGE_BYTES  # the link may just have slowed
+        return not (is_slow or (is_a_risk and ctx.is_remote(peer)))
+
+    @property
+    def _size_bytes(self) -> int:
+        wide = self._islands.wide
+        return len(wide.entries[0].record.body) if wide and wide.entries else 0
 
     def _pass_time(self, wide: WideIsland) -> None:
         passed_s, self._counted_at = now() - self._counted_at, now()
-        size_bytes = len(wide.entries[0].record.body) if wide.entries else 0
-        per_s = min(PUSHES_PER_S, BYTES_PER_S / (size_bytes + ENVELOPE_BYTES))
+        per_s = min(PUSHES_PER_S, BYTES_PER_S / (self._size_bytes + ENVELOPE_BYTES))
         self._credit = min(self._credit + passed_s * per_s * wide.share, SIZE, max(1.0, BURST_S * per_s))
         age_s = max(self._elapsed_s() - passed_s, 0.0) + YOUNGEST_EVALUATIONS * self._evaluation_s()
         wide.grow_older(1 + passed_s / age_s)
