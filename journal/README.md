@@ -88,6 +88,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The evaluator's channel](evaluator-channel.md) | Batches, and a spool for crashes |
 | | [The fork server](fork-server.md), [whose failure it is](failing-fast.md) | Share a load where a fork is as good; a failure counts only if its slot can evaluate |
 | | [The hot path](hot-path.md) | One queue, parents by name, losers dropped; cold code is the cost |
+| | [Leaders on the beat](leaders-on-the-beat.md) | Wake-ups cost, and bytes hardly do, so weights still travel twice |
 | | [A worker's loop](worker-loop.md) | Orders that the peer can cut, results through shared memory, and a spool without its thread |
 | | [Orders](orders.md) | Children in batches, with the peer as the islands' only writer; old bars and leaders were the next limits |
 | | [Cheap evaluations](cheap-evaluations.md) | 4.5 times the rate of 0.3.0, and it lasts; selection in the workers gained only 11% |
