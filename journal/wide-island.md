@@ -63,11 +63,12 @@ One queue that returns with the stall took 4,618 s. It also makes a plateau of w
 
 A worker breeds as well as evaluates, so a child cannot be bred "shortly before" a worker comes free. Either the worker waits for the claim, or two spare children go round. It waits while that idles under a twentieth of one evaluator, by Little's law on the measured time of a claim.
 The first claims of a ring take 0.13 s, as their owners are still starting, and kept the spares for the first 10 s of a 25 s search. They are not counted.
+A mean is too slow for a zone that vanishes: a third of the claims then hang for half a second, and the others' goodput fell by 7 points. So a child whose claim is late no longer holds its evaluator, and another is bred.
 
 ### Forgetting
 
 An earlier prototype let entries expire after 128 children, but for the best. Without expiry the model took 164 s on `route` against 193, 939 against 1,118 on a long `maxsat`, and 295 against 249 on a long `nk`.
-That is a tie, and a replica without expiry merges in any order, so nothing expires. The exception is a best that the ring never lists, as it has failed its repeat. Only its finder hears of that, so the others drop it after a minute.
+That is a tie, and a replica without expiry merges in any order, so nothing expires. A record that fails its repeat is taken off every replica by the news of that. A timer for bests that were never listed did the same job, and was removed (`Breed from an island that spans the ring`, c6528271).
 
 ### Which results are pushed
 

@@ -62,7 +62,7 @@ def test_a_drained_peer_hands_all_its_rows_over_however_long_that_takes(disks, m
     keep = History.keep
 
     async def keep_slowly(history, name, offset, content):
-        await asyncio.sleep(2.0 * bool(content and now() > 80))
+        await asyncio.sleep(2.4 * bool(content and now() > 80))
         return await keep(history, name, offset, content)
 
     monkeypatch.setattr(History, "keep", keep_slowly)

@@ -4,6 +4,7 @@ from collections import Counter
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from evoring.model.search import IslandSettings
 from evoring.peer.rpc.calls import Envelope
@@ -33,10 +34,17 @@ def sent(scenario, begin_s, end_s):
 
 def test_a_calm_peer_sends_no_pings_and_few_answers_to_claims():
     shape = Shape(cost_s=0.8, weights_bytes=40, trend=0)
-    counts, _ = sent(calm(16, ISLANDS, workload=shape, warm_up=30, duration_s=25), 30, 50)
+    counts, _ = sent(calm(16, replace(ISLANDS, wide=False), workload=shape, warm_up=30, duration_s=25), 30, 50)
     assert counts["Ping"] == 0 and counts["Delta"] < 2.1 and counts["QuorumRound"] < 0.5
     assert counts["Claim"] + counts["Notice"] + counts["Refusals"] < 1.5 / shape.cost_s
-    assert counts.total() - counts["Push"] < 8 and counts["Push"] < 2
+    assert counts.total() < 8
+
+
+def test_the_wide_island_adds_only_its_pushes_and_an_answer_to_each_claim():
+    shape = Shape(cost_s=0.8, weights_bytes=40)
+    counts, _ = sent(calm(16, ISLANDS, workload=shape, warm_up=30, duration_s=25), 30, 50)
+    assert counts["Ping"] == 0 and counts["Delta"] < 2.1 and 1 < counts["Push"] < 28
+    assert counts["Claim"] + counts["Notice"] + counts["Refusals"] < 3 / shape.cost_s
 
 
 @pytest.mark.parametrize("loss", [0.05, 0.4])

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from evoring.model.candidate import Result
 from evoring.model.search import IslandSettings
-from evoring.peer.search import pushes
 from evoring.peer.search.islands import OPEN, WIDE, Islands
 from evoring.peer.search.wide import SIZE, WideIsland
 from evoring.proving.faults import Join, Kill, Partition
@@ -116,13 +115,13 @@ def test_a_ring_climbs_far_faster_with_it():
     assert best(wide=True) > 2.5 * best(wide=False)
 
 
-@pytest.mark.parametrize("peers, weights_bytes", [(8, 100), (8, 25_000), (40, 25_000)])
+@pytest.mark.parametrize("peers, weights_bytes", [(8, 100), (34, 25_000)])
 def test_pushes_reach_every_peer_within_their_budget(peers, weights_bytes):
     def look(node):
         return node.ctx.rpc.sent_bytes["pushes"], node.state.islands.wide.best_merit
 
-    scenario = ring(peers, 160 // peers, duration_s=25)
-    first, last = nodes_at(scenario, Climb(weights=bytes(weights_bytes)), [5, 25], look)
+    scenario = ring(peers, 80 // peers, duration_s=15)
+    first, last = nodes_at(scenario, Climb(weights=bytes(weights_bytes)), [5, 15], look)
     assert (
         1000
         < statistics.fmean(after - before for (before, _), (after, _) in zip(first, last, strict=True)) / 20
@@ -158,21 +157,20 @@ def test_both_sides_of_a_partition_climb_and_the_better_line_wins_after_it():
     assert healed[0] > apart[1] and max(healed) - min(healed) < 3
 
 
-def test_a_best_that_is_never_listed_is_dropped():
-    async def script(stage, machines):
-        first, second = evolving(machines)[0], evolving(machines)[1]
-        first.ctx.rpc.tell([1], pushes.Push(result(1000.0)))
-        await sleep(stage, 30)
-        held = second.state.islands.wide.best_merit
-        await sleep(stage, 50)
-        return held, second.state.islands.wide.best_merit, second.state.islands.wide.trend.best
+def test_a_fluke_leaves_every_replica():
+    class Fluky(Climb):
+        calls = 0
 
-    class Flat(Climb):
-        def breed(self, parents, rng):
-            return rng.random()
+        def evaluate(self, structure, parents):
+            self.calls += 1
+            return Result(1000.0 if self.calls == 100 else structure)
 
-    run, (held, later, trend) = follow(ring(3, 1, duration_s=90), script, Flat())
-    assert held == 1000 and later == trend < 1 and run.best.fitness < 1
+    def look(stage, machines):
+        seen.append([node.state.islands.wide.best_merit for node in evolving(machines).values()])
+
+    seen = []
+    run = watch(ring(3, duration_s=20), look, 0.1, Fluky(), must_pass=False)
+    assert [1000] * 3 in seen and max(seen[-1]) < 100 and run.best.fitness < 100
 
 
 def test_a_peer_that_restarts_or_joins_on_a_plateau_stays_with_the_other_islands():

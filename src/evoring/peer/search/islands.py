@@ -358,7 +358,7 @@ class Islands:
                     if member != record:
                         self.add(island, member, lineage)
         if self.wide:
-            self.wide.drop(record)
+            self.wide.drop(record.ref)
         if self.bests.get(record.lineage) == record:
             del self.bests[record.lineage], self._best_scores[record.lineage]
 

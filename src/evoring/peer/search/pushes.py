@@ -8,7 +8,6 @@ A push may be lost, and nothing waits for one. Every peer soon gets the ring's l
 replica after a loss, a restart or a partition. Copies come first (P2, P9): a link that is short of room gets no push.
 """
 
-import math
 from collections.abc import Callable
 
 from evoring.model.record import Record
@@ -21,7 +20,6 @@ from evoring.peer.replication.crossing import LARGE_BYTES, Crossing
 from evoring.peer.rpc.calls import Request
 from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.search.islands import Islands
-from evoring.peer.search.merit import INFEASIBLE
 from evoring.peer.search.wide import SIZE, WideIsland
 from evoring.peer.waiting import now
 
@@ -30,7 +28,6 @@ BYTES_PER_S = 36_000  # likewise
 ENVELOPE_BYTES = 150
 BURST_S = 2.0
 YOUNGEST_EVALUATIONS = 4  # the age of a run as it begins
-LISTED_WITHIN_S, LISTED_WITHIN_EVALUATIONS = 60.0, 10
 
 
 class Push(Request[None], frozen=True):
@@ -56,7 +53,6 @@ class Pushes:
         self._elapsed_s, self._evaluation_s = elapsed_s, evaluation_s
         self._credit, self._counted_at = 1.0, now()
         self._listed: Record | None = None
-        self._unlisted: tuple[Record | None, float] = None, math.inf  # the replica's best, and since when
         scatter.subscribe(Push, self._on_push, self._has_room_for)
 
     def begin(self) -> None:
@@ -74,7 +70,6 @@ class Pushes:
             self._listed = listed
             self._islands.hear_of(listed)
         self._pass_time(wide)
-        self._drop_a_fluke(wide)
         health = self._ctx.health
         is_short = self._replicator.lacks_room or health.has_a_full_link or health.is_overloaded
         if not is_short and (record := wide.take_news(self._credit)):
@@ -104,12 +99,3 @@ class Pushes:
         self._credit = min(self._credit + passed_s * per_s * wide.share, SIZE, max(1.0, BURST_S * per_s))
         age_s = max(self._elapsed_s() - passed_s, 0.0) + YOUNGEST_EVALUATIONS * self._evaluation_s()
         wide.grow_older(1 + passed_s / age_s)
-
-    def _drop_a_fluke(self, wide: WideIsland) -> None:
-        """Only its finder hears that a record has failed its repeat. The others see that it is never listed."""
-        is_unlisted = wide.best_merit > max(self._register.run_state.best_rank[0], INFEASIBLE)
-        best = wide.entries[0].record if is_unlisted and self._ctx.members.margin >= 0 else None
-        if best is not self._unlisted[0]:
-            self._unlisted = best, now()
-        elif best and now() - self._unlisted[1] > LISTED_WITHIN_S + LISTED_WITHIN_EVALUATIONS * self._evaluation_s():
-            wide.drop(best)

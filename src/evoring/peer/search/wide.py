@@ -58,8 +58,8 @@ class WideIsland:
         if trend.best is None or merit > trend.best:
             trend.best = merit
 
-    def drop(self, record: Record) -> None:
-        if len(entries := [each for each in self.entries if each.record != record]) < len(self.entries):
+    def drop(self, ref: bytes) -> None:
+        if len(entries := [each for each in self.entries if each.record.ref != ref]) < len(self.entries):
             self.entries, self.trend.best = entries, entries[0].merit if entries else None
 
     def note_children(self, gains: Iterable[float]) -> None:
