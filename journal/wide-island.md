@@ -82,6 +82,8 @@ That is a tie, and a replica without expiry merges in any order, so nothing expi
 
 After the first two rows the lead looked useless, and was taken out. That was wrong: with 1.5 pushes a second, the first new best to arrive takes the credit, and it is seldom a large one. Half as many pushes of small results cost 10 to 25%. A replica of 16 was as good as one of 32, or better.
 
+Evaluations of equal length end together, so 34 peers each pushed before they had heard any other, and then had no credit for 10 s. A push now waits for about a twentieth of the time between two, and less the better it ranks.
+
 ### Saving a wide child
 
 Its parents are other peers' results, so saving them with each commit would send them to three successors: 75 KB/s from a peer of one core, at 25 KB. The first version left young wide children out of the saved state.

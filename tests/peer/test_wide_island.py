@@ -68,7 +68,7 @@ def test_the_lower_the_credit_the_better_a_result_must_be_to_be_pushed():
         for known in range(10):
             wide.add(result(known), known)
         wide.add(result(fitness), fitness, is_known=False)
-        return wide.take_news(credit) is not None and wide.take_news(SIZE) is None
+        return wide.news()[0] < credit
 
     assert [is_pushed(6.5, credit) for credit in (4, 3)] == [True, False]
     assert [is_pushed(fitness, 0.5) for fitness in (9.01, 9)] == [True, False]

@@ -8,6 +8,7 @@ A push may be lost, and nothing waits for one. Every peer soon gets the ring's l
 replica after a loss, a restart or a partition. Copies come first (P2, P9): a link that is short of room gets no push.
 """
 
+import asyncio
 from collections.abc import Callable
 
 from evoring.model.record import Record
@@ -27,6 +28,7 @@ PUSHES_PER_S = 28  # that each peer hears, and on average sends
 BYTES_PER_S = 36_000  # likewise
 ENVELOPE_BYTES = 150
 BURST_S = 2.0
+WAIT_SHARE = 0.05  # of the time between two pushes
 YOUNGEST_EVALUATIONS = 4  # the age of a run as it begins
 
 
@@ -52,6 +54,7 @@ class Pushes:
         self._lookup, self._replicator, self._crossing = lookup, replicator, crossing
         self._elapsed_s, self._evaluation_s = elapsed_s, evaluation_s
         self._credit, self._counted_at = 1.0, now()
+        self._is_waiting = False
         self._listed: Record | None = None
         scatter.subscribe(Push, self._on_push, self._has_room_for)
 
@@ -70,11 +73,18 @@ class Pushes:
             self._listed = listed
             self._islands.hear_of(listed)
         self._pass_time(wide)
-        health = self._ctx.health
+        if not self._is_waiting and self._ctx.members.size > 1 and (rank := wide.news()[0]) < self._credit:
+            self._is_waiting = True
+            self._ctx.spawn(self._push(wide, rank))
+
+    async def _push(self, wide: WideIsland, rank: float) -> None:
+        """Evaluations of equal length end together all over the ring. So the best go first, and silence the rest."""
+        await asyncio.sleep(WAIT_SHARE / self._per_s * (1 + rank / SIZE + self._ctx.rng.random()))
+        self._is_waiting, health, (rank, entry) = False, self._ctx.health, wide.news()
         is_short = self._replicator.lacks_room or health.has_a_full_link or health.is_overloaded
-        if not is_short and (record := wide.take_news(self._credit)):
-            self._credit -= 1
-            self._scatter.broadcast(Push(record))
+        if entry and rank < self._credit and not is_short:
+            self._credit, entry.is_known = self._credit - 1, True
+            self._scatter.broadcast(Push(entry.record))
 
     def _on_push(self, push: Push, sender: int) -> None:
         if (wide := self._islands.wide) and push.record.is_intact():
@@ -93,9 +103,13 @@ class Pushes:
         wide = self._islands.wide
         return len(wide.entries[0].record.body) if wide and wide.entries else 0
 
+    @property
+    def _per_s(self) -> float:
+        return min(PUSHES_PER_S, BYTES_PER_S / (self._size_bytes + ENVELOPE_BYTES))
+
     def _pass_time(self, wide: WideIsland) -> None:
         passed_s, self._counted_at = now() - self._counted_at, now()
-        per_s = min(PUSHES_PER_S, BYTES_PER_S / (self._size_bytes + ENVELOPE_BYTES))
+        per_s = self._per_s
         self._credit = min(self._credit + passed_s * per_s * wide.share, SIZE, max(1.0, BURST_S * per_s))
         age_s = max(self._elapsed_s() - passed_s, 0.0) + YOUNGEST_EVALUATIONS * self._evaluation_s()
         wide.grow_older(1 + passed_s / age_s)

@@ -76,16 +76,15 @@ class WideIsland:
         if self.entries:
             self.trend.momentum /= factor**FADING
 
-    def take_news(self, credit: float) -> Record | None:
-        """The best that the others lack, if its rank is below the credit. A lead over all others is a rank below 0."""
+    def news(self) -> tuple[float, Entry | None]:
+        """The best entry that the others lack, after its rank. A lead over all others is a rank below 0."""
         entries = self.entries
         if (entry := next((each for each in entries if not each.is_known), None)) is None:
-            return None
+            return math.inf, None
         rank: float = sum(each.merit >= entry.merit for each in entries) - 1
         if not rank and self._gain and len(entries) > 1 and entries[1].merit > INFEASIBLE:
             rank = -min(SIZE, RANKS_PER_LEAD * (entry.merit - entries[1].merit) / self._gain)
-        entry.is_known = rank < credit
-        return entry.record if entry.is_known else None
+        return rank, entry
 
     @property
     def best_merit(self) -> float:
