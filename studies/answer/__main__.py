@@ -14,6 +14,7 @@ for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
     os.environ.setdefault(variable, "1")
 
 from studies.answer import central, ring  # noqa: E402
+from studies.answer.functions import FUNCTIONS  # noqa: E402
 from studies.answer.problems import PROBLEMS  # noqa: E402
 from studies.answer.race import Conditions, Outcome, Over, Race  # noqa: E402
 
@@ -28,7 +29,7 @@ _cut_short: list[Over] = []  # a simulation that was cut short cannot be collect
 
 def run(problem: str, method: str, cores: int, seed: int, conditions: Conditions) -> Outcome:
     name, _, settings = method.partition(":")
-    race = Race(PROBLEMS[problem](), conditions, cores, seed)
+    race = Race((PROBLEMS | FUNCTIONS)[problem](), conditions, cores, seed)
     try:
         METHODS[name](race, **{k: json.loads(v) for k, v in (each.split("=") for each in settings.split(",") if each)})
     except Over as over:

@@ -8,8 +8,13 @@ from random import Random
 from typing import Any
 from unittest import mock
 
+from msgspec.structs import asdict
+
+from evoring.host.footprint import MOST_LEADERS
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
-from evoring.model.search import IslandSettings, ProblemSettings, Search
+from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Search
+from evoring.optimize.api import ISLANDS
+from evoring.optimize.spaces.encoding import SMALL_ARRAYS
 from evoring.peer.rpc.calls import Rpc
 from evoring.proving import history
 from evoring.proving.faults import Choice, Churn, Fault, Partition
@@ -17,6 +22,7 @@ from evoring.proving.scenario import Load, Machines, RingSettings, Scenario
 from evoring.proving.sim import evaluator, simulate
 from evoring.proving.sim.stage import Stage
 from evoring.proving.workload import Shape
+from studies.answer.functions import Function, Searched
 from studies.answer.race import Race
 
 READS_PER_S = 5
@@ -42,7 +48,14 @@ class Adapted:
 
 def scenario_of(race: Race) -> Scenario:
     given, width = race.conditions, min(race.conditions.width, race.cores)
-    peers, is_noisy, has_zones = race.cores // width, bool(given.noise), bool(given.zones_round_trip_s)
+    peers, has_zones = race.cores // width, bool(given.zones_round_trip_s)
+    function = race.problem if isinstance(race.problem, Function) else None
+    is_noisy, islands = bool(given.noise or (function and function.is_noisy)), json.loads(given.islands)
+    leaders = ArchiveSettings().size
+    if function and function.space.size > SMALL_ARRAYS:  # as `init` would fit them
+        islands, leaders = {"count": 1, "population": MOST_LEADERS} | islands, MOST_LEADERS
+    elif function:
+        islands = asdict(ISLANDS) | islands
     faults: list[Fault] = [Churn(per_minute=given.churn, down_s=60)] if given.churn and peers > 1 else []
     if given.cut[1]:
         faults.append(Partition(at_s=given.cut[0], for_s=given.cut[1], victims=Choice(choose="random", share=0.4)))
@@ -53,7 +66,8 @@ def scenario_of(race: Race) -> Scenario:
         machines=Machines(site_round_trip_s=given.zones_round_trip_s),
         search=Search(
             problem=ProblemSettings(direction="minimize", noisy=is_noisy),
-            islands=IslandSettings(**json.loads(given.islands)),
+            islands=IslandSettings(**islands),
+            archive=ArchiveSettings(size=leaders),
         ),
         workload=Shape(cost_s=given.cost_s),
         clients=Load(per_second=READS_PER_S, best=not is_noisy, status=is_noisy, get=0, top=0, submit=0),
@@ -62,7 +76,9 @@ def scenario_of(race: Race) -> Scenario:
 
 
 def simulated(race: Race) -> None:
-    problem, began_s, call, costed, send = Adapted(race), math.inf, history.call, Stage.costed, Rpc._send
+    scenario, given = scenario_of(race), race.problem
+    problem = Searched(given, scenario.problem, race.score) if isinstance(given, Function) else Adapted(race)
+    began_s, call, costed, send = math.inf, history.call, Stage.costed, Rpc._send
     outcome, worked_s, sent = race.outcome, 0.0, dict[str, int]()
 
     def with_uneven_costs(stage: Stage, place: int, pid: int, *log: Callable[[history.Item], None]) -> Any:
@@ -86,7 +102,8 @@ def simulated(race: Race) -> None:
         if made.candidates:
             winner = getattr(made, "winner", None)
             id, score = made.candidates[0][:2]
-            race.answer(problem.true_losses.get(winner.id if winner else id, score), made.end - began_s)
+            unknown = math.inf if scenario.problem.noisy else score
+            race.answer(problem.true_losses.get(winner.id if winner else id, unknown), made.end - began_s)
         return made
 
     patches = (Stage, "costed", with_uneven_costs), (history, "call", read), (Rpc, "_send", counted)
@@ -94,7 +111,7 @@ def simulated(race: Race) -> None:
         for patch in (*patches, (evaluator, "BREED_S", race.conditions.breed_s)):
             stack.enter_context(mock.patch.object(*patch))
         try:
-            raise RuntimeError(simulate(scenario := scenario_of(race), problem).failure or "the ring stopped early")
+            raise RuntimeError(simulate(scenario, problem).failure or "the ring stopped early")
         finally:
             if outcome.ended_s:
                 under_way_s = race.cores * race.conditions.cost_s * 13 / 24  # the mean rest of a running evaluation

@@ -5,20 +5,16 @@ Prints the share of COCO's 51 targets, errors from 1e2 to 1e-8, that was reached
 
 import itertools
 import os
-import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from typing import Any, Literal
-from unittest import mock
 
 import cyclopts
 import numpy as np
 from threadpoolctl import threadpool_limits
 
 from evoring import Float, FunctionProblem
-from evoring.evaluate.protocol import TRIALS
-from evoring.evaluate.workers.devices import SLOT
 from evoring.model.search import ProblemSettings
 from studies.optimize.operators import search
 
@@ -38,10 +34,8 @@ def _optimise(name: Optimiser, error: Callable[[Sequence[float]], float], axes: 
         cma.fmin2(error, lambda: rng.uniform(-4, 4, axes), 2, options, restarts=20)
         return
     problem = FunctionProblem(error, [Float(-5, 5)] * axes)
-    with tempfile.TemporaryDirectory() as folder, mock.patch.dict(os.environ, {TRIALS: folder, SLOT: str(workers - 1)}):
-        if name == "evoring":
-            problem.use_settings(ProblemSettings(direction="minimize"))
-        search(problem, 10**9, seed, under_way=workers)
+    problem.use_settings(ProblemSettings(direction="minimize", method="auto" if name == "evoring" else "islands"))
+    search(problem, 10**9, seed, under_way=workers)
 
 
 def _shares(name: Optimiser, function: int, instance: int, axes: int, budget: int, workers: int) -> list[float]:

@@ -10,7 +10,11 @@ import evoring
 from evoring import Array, Candidate, Choice, Float, FunctionProblem, Result
 from evoring.model.candidate import canonical, structure_id
 from evoring.model.errors import InvalidInput
+from evoring.model.generations import Score
+from evoring.model.search import ProblemSettings
+from evoring.optimize.methods.choice import method_for
 from evoring.optimize.spaces.encoding import Encoding, space_of
+from studies.optimize.operators import Owner
 
 
 def distance(x):
@@ -116,3 +120,67 @@ def test_minimize_lists_large_arrays_and_resumes(size):
         assert found.evaluations == budget and not found.failures
         assert len(found.top) >= 8 and all(distance(each.structure) == each.fitness for each in found.top)
     assert distance(evoring.load("run").best.structure) == found.best.fitness == found.history().fitness.min()
+
+
+def test_the_leaders_of_a_short_noisy_search_are_repeated_by_their_weights():
+    def noisy(x):
+        return distance(x) + np.random.default_rng(evoring.trial().seed).normal(0, 1e-4)
+
+    found = evoring.minimize(noisy, Array(2000), evaluations=60, workers=2, noisy=True, reevaluations=40)
+    assert len(found.reevaluated) > 2 and not any(each.failures for each in found.reevaluated)
+    assert abs(distance(found.best.structure) - found.best.fitness) < 3e-4
+
+
+def test_the_two_of_a_mirrored_pair_share_their_seed_and_no_repeat_does():
+    def seeded(x):
+        return Result(distance(x) + evoring.trial().seed / 2**41, metrics={"seed": evoring.trial().seed})
+
+    found = evoring.minimize(seeded, Array(2000), evaluations=400, workers=2, noisy=True)
+    counts = found.history()["metrics.seed"].value_counts()
+    assert counts.max() == 2 and (counts == 2).sum() > 150 and found.standard_error > 0
+
+
+@pytest.mark.parametrize(
+    ("space", "options", "method"),
+    [
+        (Array(2000), {}, "gradient"),
+        (Array(2000), {"method": "islands"}, "islands"),
+        (Array(2000), {"niches": (4,)}, "islands"),
+        ([Float(0, 1)] * 80, {"noisy": True}, "gradient"),
+        ([Float(0, 1)] * 80, {}, "both"),
+        (Array(10), {"method": "es"}, "cma"),
+        (Array(200), {}, "islands"),
+        (Array(200), {"method": "es"}, "gradient"),
+    ],
+)
+def test_the_method_follows_from_the_space_and_the_noise(space, options, method):
+    assert method_for(Encoding(space), ProblemSettings(**options)) == method
+
+
+@pytest.mark.parametrize(
+    ("space", "options"),
+    [(Choice([1, 2]), {"method": "es"}), (Array(3), {"method": "es", "niches": 3}), (Array(3), {"method": "x"})],
+)
+def test_a_method_that_cannot_serve_is_refused_at_once(space, options, tmp_path):
+    with pytest.raises(InvalidInput, match="method"):
+        evoring.minimize(distance, space, evaluations=10, **options)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_search_is_resumed_with_another_method():
+    for budget, method in [(150, "es"), (200, "islands"), (350, "auto")]:
+        found = evoring.minimize(distance, Array(2000), evaluations=budget, workers=2, method=method, dir="run")
+    assert (found.evaluations, found.failures) == (350, 0) and distance(found.best.structure) == found.best.fitness
+
+
+def test_a_strategy_that_finds_only_ties_begins_anew_elsewhere():
+    problem = FunctionProblem(lambda x: min(0.0, 0.9 - x.max()), Array(150, scale=0.1, low=-1, high=1))
+    problem.use_settings(ProblemSettings(direction="minimize", method="es"))
+    owner, attempts = Owner(problem.distribution, 1, Random(1)), set()
+    for _ in range(1500):
+        owner.advance(list, 0)
+        owner.scores.append(
+            Score(0, (sample := owner.sample()).tag, -problem.evaluate(sample.structure, []).fitness, 0)
+        )
+        attempts.add(sample.tag[8])
+    assert len(attempts) > 1

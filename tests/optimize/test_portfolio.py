@@ -1,34 +1,37 @@
-"""CMA-ES beside the island's operators, and the files through which workers share it."""
-
-import fcntl
-from random import Random
+"""CMA-ES beside the island's operators."""
 
 import numpy as np
 import pytest
 from threadpoolctl import threadpool_limits
 
 from evoring import Choice, Float, FunctionProblem, Int, List
-from evoring.evaluate.protocol import TRIALS
-from evoring.evaluate.workers.devices import SLOT
 from evoring.model.search import ProblemSettings
-from evoring.optimize.methods.blackboard import Blackboard
-from evoring.optimize.methods.portfolio import Portfolio
+from evoring.optimize.methods import portfolio
+from studies.optimize import operators
 from studies.optimize.operators import search
 
 
 @pytest.fixture
-def problem_for(tmp_path, monkeypatch):
-    def make(function, space, direction="minimize"):
-        (problem := FunctionProblem(function, space)).use_settings(ProblemSettings(direction=direction))
+def problem_for():
+    def make(function, space, direction="minimize", **settings):
+        (problem := FunctionProblem(function, space)).use_settings(ProblemSettings(direction=direction, **settings))
         return problem
 
-    monkeypatch.setenv(TRIALS, str(tmp_path))
     with threadpool_limits(1):
         yield make
 
 
-def runs_in(folder):
-    return Blackboard(next(folder.iterdir())).use(lambda portfolio: portfolio.runs)
+@pytest.fixture
+def states(monkeypatch):
+    """Of every generation."""
+    seen, encode = [], operators.Generation.after
+
+    def after(last, author, step, sign):
+        seen.append(portfolio._decode(step.state))
+        return encode(last, author, step, sign)
+
+    monkeypatch.setattr(operators.Generation, "after", after)
+    return seen
 
 
 def sharp_ridge(x):
@@ -44,45 +47,38 @@ def test_a_sharp_ridge_is_followed_further_than_by_the_island_alone(problem_for,
     assert abs(both.fitness) < abs(alone.fitness) / 30
 
 
-def test_a_space_with_choices_and_lists_is_searched_up_to_its_bounds(problem_for, tmp_path):
+def test_a_space_with_choices_and_lists_is_searched_up_to_its_bounds(problem_for, states):
     space = {"kind": Choice(["a", {"c": Float(0, 1)}]), "n": Int(1, 9), "xs": List(Float(1, 9, log=True), 2, 4)}
     problem = problem_for(lambda p: sum(p["xs"]) + p["n"] + (p["kind"] != "a"), space)
     assert search(problem, 400, 1, under_way=1).structure == {"kind": "a", "n": 1, "xs": [1, 1]}
-    assert runs_in(tmp_path) >= 1
+    assert states[-1].runs >= 1
 
 
-def test_a_search_with_few_results_for_each_worker_is_left_to_the_island(problem_for, tmp_path, monkeypatch):
-    monkeypatch.setenv(SLOT, "15")
+def test_a_search_with_few_results_for_each_worker_is_left_to_the_island(problem_for, states):
     search(problem_for(sharp_ridge, [Float(-5, 5)] * 5), 200, 1)
-    assert runs_in(tmp_path) == 0
+    assert states[-1].runs == 0
 
 
-def test_children_whose_results_never_come_hold_up_no_generation():
-    portfolio, rng = Portfolio(results=1000), np.random.default_rng(1)
-    for _ in range(200):
-        portfolio.propose(rng.random((9, 3)), np.arange(9.0), np.ones(3, bool), list, rng)
-        portfolio.observe(b"another", 1.0)
-    assert portfolio.strategy.cma.generation >= 5
+def test_children_whose_results_never_come_hold_up_no_generation(problem_for, states, monkeypatch):
+    def lose_half(owner, *arguments, advance=operators.Owner.advance):
+        owner.scores = [each for each in owner.scores if each.tag[-8] % 2]
+        advance(owner, *arguments)
+
+    monkeypatch.setattr(operators.Owner, "advance", lose_half)
+    search(problem_for(sharp_ridge, [Float(-5, 5)] * 5, method="es"), 400, 1, under_way=1)
+    assert states[-1].strategy.cma.generation >= 5
 
 
-def test_a_worker_that_holds_the_lock_stops_no_other(tmp_path):
-    (board := Blackboard(tmp_path)).post(bytes(16), 1.0)
-    with open(tmp_path / "state", "wb") as held:
-        fcntl.flock(held, fcntl.LOCK_EX)
-        board.post(bytes(16), 2.0)
-        assert board.use(lambda portfolio: portfolio.results) is None
-    assert board.use(lambda portfolio: portfolio.results) == 2
+def test_many_cores_keep_it_going_with_late_results(problem_for, states):
+    assert search(problem_for(sharp_ridge, [Float(-5, 5)] * 5, method="es"), 8000, 1, under_way=100).fitness < 0.01
+    assert states[-1].strategy.cma.generation > 8000 / 100
 
 
-@pytest.mark.parametrize("name", ["state", "results"])
-def test_a_torn_file_costs_no_child(problem_for, tmp_path, name):
-    calls = iter(range(10**6))
-
-    def tearing(x):
-        if next(calls) == 130:
-            with open(next(tmp_path.iterdir()) / name, "ab") as file:
-                file.write(Random(1).randbytes(31))
-        return sharp_ridge(x)
-
-    assert search(problem_for(tearing, [Float(-5, 5)] * 5), 300, 1, under_way=1).fitness < 50
-    assert runs_in(tmp_path) == 1
+def test_a_generation_of_another_method_gives_way_to_a_new_one(problem_for):
+    space, rng = [Float(-5, 5)] * 70, operators.Random(1)
+    owner = operators.Owner(problem_for(sum, space, noisy=True).distribution, 1, rng)
+    for kind, noisy in [("gradient", True), ("cma", False), ("gradient", True)]:
+        owner._distribution = problem_for(sum, space, method="es", noisy=noisy).distribution
+        owner._terms = operators.Terms("", 0)
+        owner.advance(list, 0)
+        assert owner.generation.structure["terms"]["kind"] == kind and len(owner.sample().structure) == 70

@@ -55,7 +55,7 @@ def owner():
 
 def chain(last, author, count, merit):
     for _ in range(count):
-        last = Generation.after(last, author, Step(b"", Terms(1, merit=merit)), 1.0)
+        last = Generation.after(last, author, Step(b"", Terms("any", 1, merit=merit)), 1.0)
     return last
 
 
@@ -99,6 +99,18 @@ def test_both_sides_of_a_partition_go_on_and_then_the_better_wins(owner, has_the
     assert after[other].terms.merit > after[alone].terms.merit
     assert all(each.descends_from(*after[other].name) for each in search.held[28].values())
     assert max(search.steps(28)) - min(search.steps(28)) <= 1
+
+
+def test_cma_es_spans_the_ring_and_outlasts_its_owner(owner):
+    faults = (Kill(at_s=5, for_s=3, victims=(owner,)),)
+    scenario = calm(PEERS, IslandSettings(1, 8), ArchiveSettings(size=8), duration_s=20.0, faults=faults)
+    settings = replace(scenario.search.problem, direction="minimize", method="es")
+    scenario = replace(scenario, search=replace(scenario.search, problem=settings))
+    turn = np.linalg.qr(np.random.default_rng(0).standard_normal((6, 6)))[0] * np.geomspace(1, 100, 6)
+    problem = FunctionProblem(lambda x: float((((x - 1) @ turn) ** 2).sum()), Array(6, -5, 5))
+    problem.use_settings(settings)
+    run = watch(replace(scenario, workload=replace(scenario.workload, cost_s=0.05)), problem=problem)
+    assert run.best.fitness < 1e-8 and not events(run, "evaluation_failed")
 
 
 def test_an_owner_whose_evaluator_does_not_answer_passes_the_scores_on(owner):

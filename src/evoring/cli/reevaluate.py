@@ -33,7 +33,7 @@ def reevaluate(
     workers
         How many run at once. Default: as many as fill the cores.
     """
-    collected = collect(run_file, target, data, with_weights=1)
+    collected = collect(run_file, target, data, reevaluation.leaders_with_weights(target.load_run(run_file)))
     run = configured(target.load_run(run_file), collected.settings)
     run = with_present_code(run, run_file, target, data, collected.candidates)
     ranking = reevaluation.reevaluate(run, collected.candidates, evaluations, workers, warn, known_disks(target, data))

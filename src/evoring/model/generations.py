@@ -4,6 +4,7 @@ Its state is a *generation*: a record whose weights only the problem understands
 next generation with an order to breed, whose first parent is the *question* and whose second is the generation.
 """
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -49,6 +50,7 @@ class Advance(_Message, frozen=True):
     cores: int
     evaluations: int  # of the ring, of any kind
     seed: int
+    worth_s: float = math.inf  # of an evaluation: its time, unless the budget is one of evaluations
 
 
 class Sample(NamedTuple):
@@ -59,6 +61,7 @@ class Sample(NamedTuple):
 class Terms(msgspec.Struct, frozen=True):
     """What the peers must know of a generation."""
 
+    kind: str  # of its state
     scores: int  # for which the next waits
     share: float = 1.0  # of the children that are samples
     group: int = 1  # of samples in a row, which must be of one generation
@@ -66,10 +69,11 @@ class Terms(msgspec.Struct, frozen=True):
     merit: float | None = None  # a score that stands for its recent results
     due: int | None = None  # the ring's evaluations at which the next is made without those scores
     has_centre: bool = False
+    members: int = 1  # of an island, that the next is given
 
 
 class Step(NamedTuple):
-    state: bytes
+    state: bytes  # empty: the generation stays, and only waits for more scores
     terms: Terms
     unused: Sequence[int] = ()  # the places of the scores that it wants again
 
@@ -142,6 +146,11 @@ def best_of(*records: Record | None) -> Record | None:
 
 def question(asked: Draw | Advance) -> Record:
     return seal(QUESTION, b"null", (), Result(0.0, msgspec.msgpack.encode(asked)))
+
+
+def is_ours(generation: Candidate, kind: str) -> bool:
+    """A run may have been resumed with another method."""
+    return bool(generation.structure["terms"]["kind"] == kind)
 
 
 def is_a_generation(parent: Candidate) -> bool:

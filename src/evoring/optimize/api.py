@@ -20,7 +20,7 @@ from evoring.model.checks import convert
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import FUNCTION_ISLANDS, function_islands
 from evoring.model.search import Count, Direction, IslandSettings, ProblemSettings, Search, Seconds, StopRules
-from evoring.optimize.methods.choice import IN_WORDS, method_for
+from evoring.optimize.methods.choice import IN_WORDS, Method, method_for
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import Progress, Request, Shipment, aims_of
 from evoring.optimize.resuming import logs, natives
@@ -165,7 +165,7 @@ def _optimize(
     options, encoding = _checked(options, direction), Encoding(space)
     variables = options.pop("environment", [])
     search, listening = _search(direction, options), _listening(options)
-    bar = _bar_for(search, encoding, options.get("progress", True))
+    method = method_for(encoding, search.problem)
     identities = Identities(function, encoding, search.problem.noisy, options.get("version"), options.get("seed"))
     dir, identity = identities.choose(
         lambda each: options.get("dir") or _default_folder(function, each, direction, *aims_of(search.problem))
@@ -173,6 +173,7 @@ def _optimize(
     starts = _starts(points, options.get("start_from"), defaults, encoding, identities, search)
     folders = [Path(each) for each in (dir, *namesakes_of(dir), options.get("start_from")) if each]
     labels, fingerprint = identities.labels_for(folders), identities.fingerprint()
+    bar = _bar_for(search, method, dir, options.get("progress", True))
     with tempfile.TemporaryDirectory(prefix="evoring-", dir="/dev/shm", ignore_cleanup_errors=True) as scratch:
         if fingerprint and search.problem.noisy:
             fingerprint.hash(encoding.outline())  # for the paths among its choices
@@ -226,9 +227,9 @@ def _optimize(
     return result
 
 
-def _bar_for(search: Search, encoding: Encoding, is_visible: bool) -> ProgressBar:
-    bar, method = ProgressBar(search.stop.evaluations, is_visible), method_for(encoding, search.problem)
-    if is_visible and search.problem.method == "auto":
+def _bar_for(search: Search, method: Method, dir: str, is_visible: bool) -> ProgressBar:
+    bar = ProgressBar(search.stop.evaluations, is_visible)
+    if is_visible and search.problem.method == "auto" and not namesakes_of(dir):
         bar.note(f"searching with {IN_WORDS[method]}")
     return bar
 

@@ -33,6 +33,7 @@ from evoring.results.collect import Collected, from_seal, with_winner_of_seal
 from evoring.results.elites import doubts_about, elites_of
 from evoring.results.held import doubted_in
 from evoring.results.history import COLUMNS, trait_cells
+from evoring.results.reevaluate import leaders_with_weights
 from evoring.results.violations import nothing_feasible
 from evoring.system.bundles.unread import loaded, without_bundle
 
@@ -244,7 +245,7 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     with gathered.source_of(run, folder) as source:
-        collected = with_winner_of_seal(from_seal(run, source, top=1), run, source)
+        collected = with_winner_of_seal(from_seal(run, source, leaders_with_weights(run)), run, source)
         unchecked = doubted_in(source)
     run = configured(run, collected.settings)
     ranked, notes, *_ = completed(collected, run, folder) if whole else collected

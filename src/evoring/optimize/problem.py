@@ -9,7 +9,6 @@ from argparse import Namespace
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from dataclasses import is_dataclass
 from functools import cached_property
-from numbers import Real
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -19,16 +18,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from evoring.evaluate import trial
-from evoring.evaluate.protocol import TRIALS
 from evoring.evaluate.workers import sharing
 from evoring.evaluate.workers.devices import SLOT
-from evoring.model.candidate import Candidate, Result, Structure, structure_id
+from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.generations import Distribution, is_a_generation
 from evoring.model.search import ProblemSettings
 from evoring.optimize.batches import Batched
-from evoring.optimize.methods.blackboard import Blackboard
-from evoring.optimize.methods.choice import continuous_axes, method_for
+from evoring.optimize.methods.choice import method_for
 from evoring.optimize.methods.gradient import Gradient
 from evoring.optimize.methods.portfolio import Portfolio
 from evoring.optimize.methods.surrogate import Array
@@ -65,9 +62,7 @@ class FunctionProblem:
         self._operators = TradeOffs(self._encoding.axes)
         self._signs: tuple[float, ...] = ()
         self._sign = -1.0
-        self._blackboard: Blackboard | None = None
         self.distribution: Distribution | None = None
-        self._continuous = np.array(continuous_axes(self._encoding), bool)
         self._points: dict[str, bytes] = {}  # of recent parents, by id
         self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
         self._mutations = Mutations()
@@ -88,13 +83,10 @@ class FunctionProblem:
         if settings.batch:
             self._function, self._thrift = Batched(self._function, self._space, self._spend), Thrift(False)
             self.evaluate_batch = self._evaluate_batch
-        if (method := method_for(self._encoding, settings)) in ("gradient", "cma"):
-            self.distribution = self._gradient
-            self._gradient.is_noisy = settings.noisy
-        elif method == "both" and (root := os.environ.get(TRIALS)):
-            # A later call of `minimize` takes the folder of the trials as the sign that the function uses them.
-            home = Path(root).parent if settings.is_a_call else Path(root)
-            self._blackboard = Blackboard(home / f"portfolio-{structure_id([os.uname(), self.identity]).hex()}")
+        if (method := method_for(self._encoding, settings)) == "gradient":
+            self.distribution, self._gradient.is_noisy = self._gradient, settings.noisy
+        elif method != "islands":
+            self.distribution = Portfolio(self._encoding, settings.sign, is_alone=method == "cma")
 
     @np.errstate(all="ignore")  # the caller may have made an underflow an error
     def random(self, rng: Random) -> Structure:
@@ -126,7 +118,7 @@ class FunctionProblem:
             return self._encoding.decode(self._trade_off(parents, np.random.default_rng(rng.getrandbits(64))).tolist())
         points, losses = self._points_of(members), losses_of(members)
         if self._thrift and not members[0].violation:
-            self._thrift.note_losses(losses if losses[0] == self._loss(members[0]) else -losses)
+            self._thrift.note_losses(losses if losses[0] == -self._sign * members[0].fitness else -losses)
         if is_plain:
             return self._new_brood(members[0].id, points, rng).pop()
         slot = int(os.environ.get(SLOT, 0)) % len(self._children)
@@ -134,15 +126,6 @@ class FunctionProblem:
         self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
         operator = self._operators.choose if is_early and rng.random() < MODEL_SHARE else self._operators.breed
         generator = np.random.default_rng(rng.getrandbits(64))
-
-        def propose(portfolio: Portfolio) -> Structure | None:
-            portfolio.workers = max(portfolio.workers, slot + 1)
-            signed = losses if losses[0] == self._loss(members[0]) else -losses  # a plateau's order tells no direction
-            return portfolio.propose(points, signed, self._continuous, self._encoding.decode, generator)
-
-        is_feasible = self._loss(members[0]) < math.inf
-        if self._blackboard and is_feasible and (structure := self._blackboard.use(propose)) is not None:
-            return structure
         return self._encoding.decode(operator(points, losses, generator).tolist())
 
     def _new_brood(self, best: str, members: Array, rng: Random) -> list[Structure]:
@@ -199,14 +182,12 @@ class FunctionProblem:
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         if large := self._encoding.large:
             return self._with_large_arrays(large, structure, parents)
-        result, began = None, time.monotonic()
+        began = time.monotonic()
         try:
-            return (result := self._call(structure))
+            return self._call(structure)
         finally:
             if self._thrift:
                 self._thrift.note_evaluations(1, time.monotonic() - began)
-            if self._blackboard and not (self._thrift and not self._thrift.wants_the_model):
-                self._blackboard.post(structure_id(structure), self._loss(result) if result else math.inf)
 
     def _evaluate_batch(self, structures: list[Structure], parents: Sequence[Sequence[Candidate]]) -> list[Any]:
         """Only children come in batches, so all are in the space."""
@@ -229,13 +210,6 @@ class FunctionProblem:
             if not isinstance(outcomes[at], Exception):
                 outcomes[at] = _with_arrays(result_of(outcomes[at]), weights)
         return outcomes
-
-    def _loss(self, result: Result | Candidate) -> float:
-        """A result has not been checked yet."""
-        fitness, violation = result.fitness, result.violation
-        if isinstance(fitness, float | int) and abs(fitness) < 1e300 and isinstance(violation, Real) and not violation:
-            return -self._sign * float(fitness)
-        return math.inf
 
     def _call(self, structure: Structure) -> Result:
         self._encoding.encode(structure)  # a client may submit anything

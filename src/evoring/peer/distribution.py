@@ -35,7 +35,6 @@ PATIENCE_S, PATIENCE_EVALUATIONS = 5.0, 3  # with this peer's evaluator, before 
 MOST_HOPS = 8
 MOST_SCORES = 20_000  # that wait
 MOST_BYTES_PER_S, LINK_SHARE = 10e6, 0.25  # for generations; the second is of an uplink that has been full lately
-MEMBERS = 96
 
 
 class Scores(Request[None], frozen=True):
@@ -82,6 +81,7 @@ class Owner:
         self._asked: tuple[int, Generation | None, list[Scored]] | None = None  # the job, and what it was given
         self._unanswered_since = math.inf
         self._rests_until = 0.0
+        self._wanted: tuple[Generation | None, int] = None, 0  # scores, if they are not what its terms say
         self._made: Generation | None = None  # the latest by this author
         self._heard_at = now()
         self._has_refused = AutoResetEvent()
@@ -159,13 +159,14 @@ class Owner:
             self._scores = []
 
     def _is_due(self, held: Generation | None) -> bool:
-        """The first generation starts from what a run imports."""
+        """The first starts from what a run imports. Each process asks once at its start, as its method may be new."""
         if self._asked or now() < self._rests_until or self._state.is_importing:
             return False
         if held is None:
             return True
         terms = held.header.terms
-        return len(self._scores) >= terms.scores or (terms.due is not None and self._evaluations() >= terms.due)
+        wanted = self._wanted[1] if self._wanted[0] in (None, held) else terms.scores
+        return len(self._scores) >= wanted or (terms.due is not None and self._evaluations() >= terms.due)
 
     def _advance(self) -> None:
         state, held = self._state, self._state.generation
@@ -174,8 +175,10 @@ class Owner:
         given = [each for each in self._scores if held and held.header.descends_from(*each[:2])]
         step = held.header.generation if held else 0
         scores = [Score(step - of, tag, score, violation) for _, of, tag, score, violation in given]
-        asked = Advance(bool(held), scores, self._sampler.cores, self._evaluations(), self._ctx.rng.getrandbits(63))
-        members = state.islands.members(OPEN)[: MEMBERS if held and held.header.terms.due is not None else not held]
+        stop, seed = self._ctx.run.stop, self._ctx.rng.getrandbits(63)
+        worth_s = math.inf if stop.evaluations or stop.evaluations_per_peer else self._breeder.evaluation_s
+        asked = Advance(bool(held), scores, self._sampler.cores, self._evaluations(), seed, worth_s)
+        members = state.islands.members(OPEN)[: held.header.terms.members if held else 1]
         parents = question(asked), *([held.record] if held else []), *members
         self._scores, self._asked = [], (job := state.new_number(), held, given)
         self._unanswered_since, self._sampler.is_advancing = min(self._unanswered_since, now()), True
@@ -187,7 +190,9 @@ class Owner:
         if isinstance(answer, Bred):
             self._unanswered_since = math.inf
             if last is self._state.generation:
-                self._publish(last, step := decode_step(answer.structures[0]))
+                if (step := decode_step(answer.structures[0])).state:
+                    self._publish(last, step)
+                self._wanted = self._state.generation, step.terms.scores
                 self._scores[:0] = [given[at] for at in step.unused]
         elif isinstance(answer, Failed) and answer.error == WITHDRAWN:
             self._scores[:0] = given

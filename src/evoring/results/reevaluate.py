@@ -106,6 +106,11 @@ def reevaluate(
     ]
 
 
+def leaders_with_weights(run: Run) -> int:
+    """How many need theirs to be repeated."""
+    return run.archive.size if limits.LARGE_ARRAYS in run.identity else 1
+
+
 def subject_of(result: Candidate | Evaluation) -> Structure:
     """What an `Evaluator` needs to repeat it. One that inherits is itself scored again, by its weights."""
     return result if isinstance(result, Candidate) and _inherits(result) else result.structure

@@ -1,1 +1,1 @@
-"""The ways to breed a point: the island's `operators`, and the CMA-ES with which a `portfolio` shares the children."""
+"""The ways to breed a point: the island's `operators`, and the distributions `gradient` and `portfolio`."""

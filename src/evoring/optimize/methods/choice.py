@@ -8,6 +8,7 @@ from evoring.optimize.spaces.encoding import Encoding
 
 CMA_AXES = range(2, 101)  # with more, a covariance takes too long to learn
 NOISY_AXES = 64  # from which on a gradient does better than the islands' model of single draws
+LARGE_BATCH = 64  # so many children are then under way that CMA-ES would be stale, and cost more than they do
 CONTINUOUS_LEVELS = 1000  # of an integer, which then moves as a float
 
 Method = Literal["islands", "gradient", "cma", "both"]
@@ -40,4 +41,4 @@ def method_for(encoding: Encoding, settings: ProblemSettings) -> Method:
         return "islands"
     if encoding.large or (settings.noisy and axes >= NOISY_AXES) or (is_asked and axes not in CMA_AXES):
         return "gradient"
-    return "cma" if is_asked else "both" if axes in CMA_AXES else "islands"
+    return "cma" if is_asked else "both" if axes in CMA_AXES and settings.batch < LARGE_BATCH else "islands"

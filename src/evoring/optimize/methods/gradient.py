@@ -2,7 +2,8 @@
 
 Samples come in mirrored pairs around a mean, which then moves along each pair's step by the difference of their ranks.
 A pair counts whenever it is complete, though the mean may have moved since, so no core waits for another. A sample's
-tag is its number, which seeds its step. See journal/one-distribution.md.
+tag has its number, which seeds its step. An *attempt* that no longer improves gives way to one from a new start.
+See journal/one-distribution.md.
 """
 
 import math
@@ -12,18 +13,31 @@ import msgspec
 import numpy as np
 
 from evoring.model.candidate import Candidate
-from evoring.model.generations import CENTRE, Advance, Distribution, Draw, Sample, Score, Step, Terms
+from evoring.model.generations import CENTRE, Advance, Distribution, Draw, Sample, Score, Step, Terms, is_ours
 from evoring.optimize.spaces.arrays import SCALE_OF_RANGE, SINGLE, Numbers, Recipe, SmallArray
 from evoring.optimize.spaces.encoding import Encoding
 
+KIND = "gradient"
 LEAST_SCORES, MOST_SCORES_FOR_SIZE, NUMBERS_PER_SCORE = 32, 256, 1000  # in a generation
 RATE, LONGEST_STEP = 4.0, 1.0  # of the mean, in spreads
 DECAY_PER_NUMBER = 2  # results, after which a noisy search's steps have shrunk by the root of two
 NUMBERS_PER_STALE = 16  # for each sample that may be under way
 PATIENCE = 8  # generations, for the other of a pair
-WINDOW_GENERATIONS, NUMBERS_PER_RESULT = 8, 4  # in which an exact search must improve, or halve its spread
-LEAST_SPREAD = 2**-20
+WINDOW_GENERATIONS, MOST_GENERATIONS, NUMBERS_PER_RESULT = 8, 256, 4  # in a window
+ERRORS = 3  # standard errors by which a window must beat the best
+FLAT_SHARE = 0.8  # of the pairs. If more tie, there is nothing to follow
+IDLE_WINDOWS, PATIENCE_FACTOR = 8, 4  # a noisy attempt ends once it has lasted so many times as long as it has gained
+GROWTH, LEAST_SPREAD = 1.2, 2**-20  # without noise
+SPREADS = 1.0, 2.0, 1.0, 0.5  # of the attempts, in turn
 KEPT_MERIT = 0.7
+
+
+class Window(msgspec.Struct, array_like=True):
+    """The latest generations, by which progress is judged."""
+
+    medians: list[float] = []
+    pairs: int = 0
+    ties: int = 0
 
 
 class State(msgspec.Struct, array_like=True):
@@ -32,10 +46,14 @@ class State(msgspec.Struct, array_like=True):
     point: bytes  # the mean: on the axes, as float64; and the large arrays
     weights: bytes
     spread: float = 1.0  # in scales
+    attempt: int = 0  # all that follows is of this one
     results: int = 0
     merit: float | None = None
-    window: tuple[int, int, float] = (0, 0, 0.0)  # its results, its generations and the sum of their medians
-    last_window: float | None = None  # that one's mean
+    window: Window = msgspec.field(default_factory=Window)
+    last_mean: float | None = None  # of a window
+    best_mean: float | None = None
+    best_at: int = 0  # results
+    idle: int = 0  # windows since then
 
 
 class Gradient(Distribution):
@@ -70,7 +88,10 @@ class Gradient(Distribution):
         point = np.frombuffer(state.point)
         if number and len(point):
             point = (point + _side(number) * state.spread * self._scale * self._normal(number >> 1)).clip(0, 1)
-        return Sample(number.to_bytes(8) if number else CENTRE, self._encoding.decode(point.tolist()))
+        return Sample(
+            number.to_bytes(8) + bytes([state.attempt % 256]) if number else CENTRE,
+            self._encoding.decode(point.tolist()),
+        )
 
     def weights(self, generation: Candidate, number: int) -> bytes:
         """The large arrays of that sample."""
@@ -92,35 +113,36 @@ class Gradient(Distribution):
         bits = np.random.PCG64(pair).random_raw(size // 64 + 1).astype("<u8").view(np.uint8)
         return np.asarray(2 * np.unpackbits(bits, count=size).view(np.int8) - 1)
 
+    @np.errstate(all="ignore")  # the caller may have made an underflow an error
     def advance(self, generation: Candidate | None, members: Sequence[Candidate], asked: Advance) -> Step:
-        if generation is None:
-            state, unused = self._first(members, asked.seed), list[int]()
+        if generation is None or not is_ours(generation, KIND):
+            state, unused = self._begin(members, asked.seed), list[int]()
         else:
-            state = msgspec.structs.replace(self._state_of(generation))
-            pairs, unused = _paired(asked.scores)
+            state = _decode(generation.weights)
+            pairs, unused = _paired(asked.scores, state.attempt)
             if pairs:
                 self._move(state, pairs)
-                self._judge(state, [each.score for pair in pairs.values() for each in pair if not each.violation])
+            if self._has_ended(state, list(pairs.values())):
+                state, unused = self._begin((), asked.seed, state.attempt + 1), []
         scores = max(LEAST_SCORES, asked.cores // 2, min(self._numbers // NUMBERS_PER_SCORE, MOST_SCORES_FOR_SIZE))
         ahead = max(LEAST_SCORES, self._numbers // NUMBERS_PER_STALE)
-        terms = Terms(scores + len(unused), group=2, ahead=ahead, merit=state.merit, has_centre=True)
+        terms = Terms(KIND, scores + len(unused), group=2, ahead=ahead, merit=state.merit, has_centre=True, members=0)
         return Step(msgspec.msgpack.encode(state), terms, unused)
 
-    def _first(self, members: Sequence[Candidate], seed: int) -> State:
+    def _begin(self, members: Sequence[Candidate], seed: int, attempt: int = 0) -> State:
         """From the best result so far; or a step from any start that is not given, as 0 is a network's saddle."""
+        state, large = State(b"", b"", spread := _spread_of(attempt), attempt), self._large
         if members:
             point = np.array(self._encoding.encode(members[0].structure), float)
-            return State(
-                np.where(np.isnan(point), self._start, point).tobytes(), members[0].weights if self._large else b""
-            )
-        point, weights = np.where(self._is_given, self._start, self.near_the_start(seed)), b""
-        if large := self._large:
-            is_given = np.repeat(
-                [each.space.start is not None for each in large.parts], [each.size for each in large.parts]
-            )
-            start, stepped = (np.frombuffer(large.stepped(large.start, number), SINGLE) for number in (0, seed + 1))
-            weights = np.where(is_given, start, stepped).tobytes()
-        return State(point.tobytes(), weights)
+            point, state.weights = np.where(np.isnan(point), self._start, point), members[0].weights if large else b""
+        else:
+            point = (self._start + ~self._is_given * spread * self._scale * self._normal(seed)).clip(0, 1)
+        if large and not members:
+            is_free = np.repeat([each.space.start is None for each in large.parts], [each.size for each in large.parts])
+            step = is_free * spread * large.scale * np.random.default_rng(seed).standard_normal(large.size)
+            state.weights = large.clipped((large.start + step).astype(SINGLE)).tobytes()
+        state.point = point.tobytes()
+        return state
 
     def _move(self, state: State, pairs: dict[int, tuple[Score, Score]]) -> None:
         """Each result adds the same variance to the mean, unless too many are under way at once for that."""
@@ -141,27 +163,46 @@ class Gradient(Distribution):
             state.weights = large.clipped(np.frombuffer(state.weights, SINGLE) + large.scale * step).tobytes()
         state.results += results
 
-    def _judge(self, state: State, scores: list[float]) -> None:
-        """Without noise, a search that has stopped improving looks closer; and at last it looks far again."""
+    def _has_ended(self, state: State, pairs: list[tuple[Score, Score]]) -> bool:
+        """Whether the attempt has stopped improving. Without noise, it first looks ever closer."""
+        window, scores = state.window, [each.score for pair in pairs for each in pair if not each.violation]
         if not scores:
-            return
-        median = sorted(scores)[len(scores) // 2]
+            return False
+        window.medians.append(median := sorted(scores)[len(scores) // 2])
+        window.pairs += len(pairs)
+        window.ties += sum(one.score == other.score > -math.inf for one, other in pairs)
         state.merit = median if state.merit is None else KEPT_MERIT * state.merit + (1 - KEPT_MERIT) * median
-        results, generations, total = state.window
-        state.window = results, generations, total = results + len(scores), generations + 1, total + median
-        if generations >= WINDOW_GENERATIONS and results * NUMBERS_PER_RESULT >= self._numbers:
-            last, state.last_window, state.window = state.last_window, total / generations, (0, 0, 0.0)
-            if not self.is_noisy and last is not None and total / generations <= last:
-                state.spread, state.last_window = state.spread / 2 if state.spread > LEAST_SPREAD else 1.0, None
+        is_long = 2 * window.pairs * NUMBERS_PER_RESULT >= self._numbers or len(window.medians) >= MOST_GENERATIONS
+        if len(window.medians) < WINDOW_GENERATIONS or not is_long:
+            return False
+        mean, error = float(np.mean(window.medians)), float(np.std(window.medians)) / math.sqrt(len(window.medians))
+        last, state.last_mean, state.window = state.last_mean, mean, Window()
+        has_gained = state.best_mean is None or mean - ERRORS * error > state.best_mean
+        if has_gained:
+            state.best_mean, state.best_at, state.idle = mean, state.results, 0
+        elif window.ties > FLAT_SHARE * window.pairs:
+            return True
+        state.idle += not has_gained
+        if self.is_noisy:
+            return state.idle >= IDLE_WINDOWS and state.results > PATIENCE_FACTOR * state.best_at
+        if last is not None and mean <= last:
+            state.spread, state.last_mean = state.spread / 2, None
+        elif has_gained:
+            state.spread = min(state.spread * GROWTH, _spread_of(state.attempt))
+        return state.spread < LEAST_SPREAD
+
+
+def _spread_of(attempt: int) -> float:
+    return SPREADS[attempt % len(SPREADS)]
 
 
 def _side(number: int) -> int:
     return -1 if number & 1 else 1
 
 
-def _paired(scores: Sequence[Score]) -> tuple[dict[int, tuple[Score, Score]], list[int]]:
+def _paired(scores: Sequence[Score], attempt: int) -> tuple[dict[int, tuple[Score, Score]], list[int]]:
     """The pairs by their seeds, and the places of the scores that still wait for their mirror."""
-    places = {int.from_bytes(each.tag): at for at, each in enumerate(scores)}
+    places = {int.from_bytes(each.tag[:8]): at for at, each in enumerate(scores) if each.tag[8] == attempt % 256}
     whole = [number for number in places if not number & 1 and number + 1 in places]
     unused = [at for number, at in places.items() if number ^ 1 not in places and scores[at].age < PATIENCE]
     return {number >> 1: (scores[places[number]], scores[places[number + 1]]) for number in whole}, unused

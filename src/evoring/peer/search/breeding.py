@@ -29,7 +29,7 @@ class Breeding:
     def order(self, room: float, room_for_bred: int, has_idle_slots: bool) -> list[Breed]:
         """Enough that `room` children are under way, but few if they would have parents, or are slow to breed."""
         state, pace, repeats = self._state, self._pace, self._repeats
-        under_way = len(self.jobs) + len(state.children)
+        under_way = len(self.jobs) + len(state.children) + self.sampler.is_advancing
         if under_way >= room:
             return []
         sources = {island: repeats.parents_from(island) for island in state.islands.in_turn()}
@@ -37,16 +37,18 @@ class Breeding:
         kinds = {True} if self.sampler.makes_all else kinds
         most = min(room, room_for_bred) if True in kinds else room
         count = int(min(most - under_way, min(map(pace.most_breeding, kinds)) - len(self.jobs)))
-        parents = self.sampler.parents(0 if repeats.dryness else count)
-        at_random, bred = list[int](), [OPEN] * len(parents)
-        for island, children in Counter(state.islands.next_islands(count - len(bred))).items():
+        samples = self.sampler.parents(0 if repeats.dryness else count)
+        at_random, bred, parents = list[int](), list[int](), list[Parents]()
+        for island, children in Counter(state.islands.next_islands(count - len(samples))).items():
             with_parents = 0 if (source := sources[island]) is None else repeats.with_parents(children)
             at_random += [island] * (children - with_parents)
             if source is not None:
                 bred += [island] * with_parents
                 parents += state.islands.parents(source, with_parents)
         largest = max(pace.least_per_order(), math.ceil(count / pace.slots) if has_idle_slots else count)
-        return self._cut(at_random, [()] * len(at_random), room, largest) + self._cut(bred, parents, room, largest)
+        orders = self._cut([OPEN] * len(samples), samples, room, largest)
+        orders += self._cut(at_random, [()] * len(at_random), room, largest)
+        return orders + self._cut(bred, parents, room, largest)
 
     def _cut(self, islands: list[int], parents: list[Parents], room: float, largest: int) -> list[Breed]:
         orders = []

@@ -14,7 +14,7 @@ from evoring.peer.orders import WITHDRAWN, Evaluated, Failed, Output, Parents
 from evoring.peer.search.child import Child
 from evoring.peer.search.state import State
 
-CENTRE_EVERY, CENTRE_GROWTH = 32, 0.02  # this peer's samples between two centres; and as a share of all its results
+CENTRE_EVERY, CENTRE_GROWTH = 32, 0.02  # the ring's samples between two centres; and as a share of all its results
 
 Scored = tuple[int, int, bytes, float, float]  # its generation's author and step, its tag, score and violation
 
@@ -57,15 +57,19 @@ class Sampler:
 
     def parents(self, children: int) -> list[Parents]:
         """For as many of these children as are to be samples."""
-        if (held := self._held) is None:
+        if (held := self._held) is None or not held.header.terms.share:
             return []
         share, random = held.header.terms.share, self._ctx.rng.random
         return [self._next(held) for _ in range(children) if share >= 1 or random() < share]
 
+    @property
+    def _between_centres(self) -> float:
+        slots = self._ctx.place.capacity
+        return max(slots, CENTRE_EVERY * slots / self.cores, CENTRE_GROWTH * self._state.evaluations)
+
     def _next(self, held: Generation) -> Parents:
         self._since_the_centre += 1
-        is_due = self._since_the_centre > max(CENTRE_EVERY, CENTRE_GROWTH * self._state.evaluations)
-        if is_due and self.is_the_hub and held.header.terms.has_centre:
+        if self.is_the_hub and held.header.terms.has_centre and self._since_the_centre > self._between_centres:
             self._since_the_centre = 0
             return question(Draw(-1, 0)), held.record
         if self._source is None or (self._source is not held and not self._draw.turn % self._source.header.terms.group):

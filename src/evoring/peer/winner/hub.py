@@ -33,7 +33,7 @@ from evoring.peer.winner.repeats import TRIES, Repeats
 
 LOOK_EVERY_S = 1.0
 MOST_TAKEOVERS = 8
-RIVALS = 2  # of a centre
+RIVALS, HASTY_PER_PEER = 2, 8  # with a centre, which is soon out of date
 STOPPED_S = 12.0  # after which the last contest is given up, if an operator has asked for the stop
 
 Step = Callable[[], Coroutine[Any, Any, Contest]]  # gives the next value
@@ -153,6 +153,7 @@ class Contests:
             with self._ctx.bundles.holding([centre.bundle]):
                 if await self._writer.write(centre, submitted=True, others_wait=True):
                     leaders = list(dict.fromkeys([centre.id, *leaders[:RIVALS]]))
+                    plan = Plan(plan.size, 2, min(plan.per_peer, HASTY_PER_PEER))
         return replace(contest.begun(leaders, plan, self._ctx.sign), evaluations=self._progress()[0])
 
     async def _take_over(self, contest: Contest) -> Contest:
