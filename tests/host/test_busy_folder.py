@@ -83,7 +83,7 @@ def test_skipping_repeated_events_changes_no_finding(tmp_path, watching):
     skipping, plain = (watching(tmp_path, "data.csv") for _ in range(2))
     plain._watch.events = lambda _: Watch.events(plain._watch)
     for _ in range(300):
-        plain._began_ns = skipping._began_ns
+        plain.began_ns = skipping.began_ns
         for _ in range(rng.randrange(40)):
             path = tmp_path / rng.choice(names)
             path.parent.mkdir(exist_ok=True)
