@@ -630,3 +630,13 @@ The test of small results in `test_shared_link.py` was written before the wide i
 | `test_a_child_that_takes_its_peer_down_is_given_up_...` | `wide = false`, and a twin with the default | It needs a child that is saved before it runs. A wide child is dropped by the crash |
 | `test_new_islands_reach_running_peers_...` | The second island grows to the population | It is now the local one |
 | `test_a_drained_peer_hands_all_its_rows_over_...` | Each file takes 2.4 s, not 2 | It demands that the hand-over lasts 70 s, and fewer rows had made that 67 |
+
+## A noisy run's late programs
+
+| Test | Change | Why |
+|---|---|---|
+| The fixture `a_noisy_run` of `tests/host` | `isolated = false` | Its tests are of the watch on the real project. They stayed there only because a run that was made without a search file was never isolated |
+| `test_late_programs.py` | It demands the hold and its remedy, and then resumes | As a known issue it accepted either a hold or a copy |
+| `test_two_edits_do_not_make_data_the_problems_own` | It covers native code and programs too | That was `test_blind_edits.py` |
+
+These have had no second reader.
