@@ -70,6 +70,16 @@ A mean is too slow for a zone that vanishes: a third of the claims then hang for
 An earlier prototype let entries expire after 128 children, but for the best. Without expiry the model took 164 s on `route` against 193, 939 against 1,118 on a long `maxsat`, and 295 against 249 on a long `nk`.
 That is a tie, and a replica without expiry merges in any order, so nothing expires. A record that fails its repeat is taken off every replica by the news of that. A timer for bests that were never listed did the same job, and was removed (`Breed from an island that spans the ring`, c6528271).
 
+With noise it is no tie. These are the real peers on 64 simulated cores, with the winner's true loss, and one to three seeds each.
+
+| Noise | No wide island | Nothing expires | 128 children, half of all | 32, half | 128, 90% |
+|---|---|---|---|---|---|
+| `nk`, 1: seconds to 375 | 383 | 109 | 109 | 110 | 109 |
+| `nk`, 5: seconds to 420 | over 400 | over 400 | over 250 | 108 | 165 |
+| `ellipsoid`, 300: the loss after 400 s; 250 s in the last three | 1,669 | 2,327 | 2,693 | 1,625 | 1,430 |
+
+Without expiry the wide island sat on its lucky draws, and was worse than none. So a noisy run's entries live for 32 children. The equal 109 s are the time of the second contest for the winner, and no property of the search.
+
 ### Which results are pushed
 
 | In the model, 600 cores | `nk` | `ellipsoid` | `maxsat` | `route` |

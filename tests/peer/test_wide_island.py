@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.candidate import Result
-from evoring.model.search import IslandSettings
+from evoring.model.search import IslandSettings, ProblemSettings
 from evoring.peer.search.islands import OPEN, WIDE, Islands
 from evoring.peer.search.wide import SIZE, WideIsland
 from evoring.proving.faults import Join, Kill, Partition
@@ -113,6 +113,20 @@ def test_a_ring_climbs_far_faster_with_it():
         return watch(ring(islands=IslandSettings(wide=wide)), problem=Climb()).best.fitness
 
     assert best(wide=True) > 2.5 * best(wide=False)
+
+
+def test_with_noise_it_goes_on_climbing_past_its_lucky_draws():
+    class Noisy(Climb):
+        def breed(self, parents, rng):
+            bred.append(parents[0].structure + rng.gauss(-0.05, 0.3))
+            return bred[-1]
+
+        def evaluate(self, structure, parents):
+            return Result(structure + noise.gauss(0, 3))
+
+    bred, noise, scenario = [], Random(0), ring(4, 8, duration_s=140)
+    watch(replace(scenario, search=replace(scenario.search, problem=ProblemSettings(noisy=True))), problem=Noisy())
+    assert max(bred) > 5
 
 
 @pytest.mark.parametrize("peers, weights_bytes", [(8, 100), (34, 25_000)])

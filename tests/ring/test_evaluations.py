@@ -39,6 +39,7 @@ def test_no_island_shares_a_random_stream_and_none_is_replayed_after_a_loss(tmp_
     search = search_with(
         tmp_path, "Noted", NOTE_EVERY_DRAW, problem="options = {sleep_s = 0.2}", population=1000, outputs=["draws"]
     )
+    search.write_text(search.read_text().replace("count = 2", "count = 2\nwide = false"))  # so that all draw founders
     ring, victims = new_ring(search, 9), ring_order(9)[:4]
     ring.start()
     ring.kill(*victims)

@@ -29,6 +29,7 @@ BYTES_PER_S = 36_000  # likewise
 ENVELOPE_BYTES = 150
 BURST_S = 2.0
 WAIT_SHARE = 0.05  # of the time between two pushes
+NOISY_LIFE_CHILDREN = 32  # of the whole ring, or as long as pushes need to refill a replica
 YOUNGEST_EVALUATIONS = 4  # the age of a run as it begins
 
 
@@ -111,5 +112,10 @@ class Pushes:
         passed_s, self._counted_at = now() - self._counted_at, now()
         per_s = self._per_s
         self._credit = min(self._credit + passed_s * per_s * wide.share, SIZE, max(1.0, BURST_S * per_s))
+        wide.is_noisy = self._ctx.run.problem.noisy
+        if wide.is_noisy:
+            cores = len(self._ctx.members.alive()) * self._ctx.place.capacity or 1
+            life_s = max(NOISY_LIFE_CHILDREN * self._evaluation_s() / cores / wide.share, SIZE / per_s)
+            wide.forget(passed_s / life_s)
         age_s = max(self._elapsed_s() - passed_s, 0.0) + YOUNGEST_EVALUATIONS * self._evaluation_s()
         wide.grow_older(1 + passed_s / age_s)

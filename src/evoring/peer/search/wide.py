@@ -6,6 +6,9 @@ their news. It is a cache: a peer saves its own results on its open island, and 
 Breeding from so few is the quickest way up one hill, and a poor way to find another. So the wide island gets the
 children only while it has *momentum*: recent gains of the best score, in units of what a failed child usually loses.
 No scale of fitness or time is assumed, since a gain fades with the share of the run that has passed since.
+
+With noise the best few are soon only the luckiest, and nothing beats them. So they are forgotten after a few dozen
+children. The best score then says little of the island's progress, and it always keeps half of the children.
 """
 
 import bisect
@@ -19,6 +22,7 @@ from evoring.peer.search.merit import INFEASIBLE
 
 SIZE = 16
 HALF_SHARE_AT = 0.15  # momentum
+NOISY_SHARE = 0.5  # at least
 FADING = 5  # a gain counts for (the run's age then / its age now) to this power
 MEDIAN_STEP = 1.1
 GAINS_AVERAGED = 8
@@ -30,19 +34,21 @@ class Entry:
     merit: float
     record: Record
     is_known: bool  # to the other peers
+    life_left: float = 1.0  # as a share; only a noisy run's entries use it up
 
 
 class WideIsland:
     def __init__(self) -> None:
         self.entries: list[Entry] = []  # best first
         self.trend = Trend()
+        self.is_noisy = False
         self._gain = 0.0  # the mean, of this peer's children that beat their better parent
 
     @property
     def share(self) -> float:
         """Of this peer's children."""
         odds = (self.trend.momentum / HALF_SHARE_AT) ** 2
-        return odds / (1 + odds)
+        return max(odds / (1 + odds), NOISY_SHARE * self.is_noisy)
 
     def add(self, record: Record, merit: float, is_known: bool = True) -> None:
         """A tie goes ahead, so that the island can drift across a plateau."""
@@ -75,6 +81,11 @@ class WideIsland:
         """The run has become so many times as old. Nothing fades before the first result."""
         if self.entries:
             self.trend.momentum /= factor**FADING
+
+    def forget(self, share_of_a_life: float) -> None:
+        for each in self.entries:
+            each.life_left -= share_of_a_life
+        self.entries = [each for each in self.entries if each.life_left > 0] or self.entries[:1]
 
     def news(self) -> tuple[float, Entry | None]:
         """The best entry that the others lack, after its rank. A lead over all others is a rank below 0."""
