@@ -23,7 +23,7 @@ The central GA pays for its speed on deceptive problems. In the model below it n
 ## What was tried
 
 Most options were first run in a C++ model of the policy, with the same problems, since it is a thousand times as fast as the simulator. Its figures are geometric means of seconds, over 12 to 32 seeds, and four times as many on `formula` and traps.
-On those two, a difference under 25% means little. The model is not kept: it shares no code with the peers, and the simulator's figures below are the ones that count.
+On those two, a difference under 25% means little. The model, with every option as a switch, is in `studies/answer/model` at 695d1163. It shares no code with the peers, so the simulator's figures below are the ones that count.
 
 ### Where the wide results are saved
 
