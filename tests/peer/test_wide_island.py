@@ -118,15 +118,15 @@ def test_a_ring_climbs_far_faster_with_it():
 def test_with_noise_it_goes_on_climbing_past_its_lucky_draws():
     class Noisy(Climb):
         def breed(self, parents, rng):
-            bred.append(parents[0].structure + rng.gauss(-0.05, 0.3))
+            bred.append(parents[0].structure + rng.gauss(0, 0.6))
             return bred[-1]
 
         def evaluate(self, structure, parents):
             return Result(structure + noise.gauss(0, 3))
 
-    bred, noise, scenario = [], Random(0), ring(4, 8, duration_s=140)
+    bred, noise, scenario = [], Random(0), ring(4, 8, duration_s=80)
     watch(replace(scenario, search=replace(scenario.search, problem=ProblemSettings(noisy=True))), problem=Noisy())
-    assert max(bred) > 5
+    assert max(bred) > 15
 
 
 @pytest.mark.parametrize("peers, weights_bytes", [(8, 100), (34, 25_000)])
