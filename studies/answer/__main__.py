@@ -13,13 +13,14 @@ import cyclopts
 for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
     os.environ.setdefault(variable, "1")
 
-from studies.answer import central, ring  # noqa: E402
+from studies.answer import central, live, ring  # noqa: E402
 from studies.answer.functions import FUNCTIONS  # noqa: E402
 from studies.answer.problems import PROBLEMS  # noqa: E402
 from studies.answer.race import Conditions, Outcome, Over, Race  # noqa: E402
 
 METHODS: dict[str, Callable[..., None]] = {
     "evoring": ring.simulated,
+    "live": live.run,
     "steady": central.steady,
     "aging": central.aging,
     "islands": central.islands,
