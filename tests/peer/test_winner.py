@@ -190,3 +190,10 @@ def test_a_machine_that_shifts_during_its_repeats_makes_no_winner():
     with pytest.raises(AssertionError, match="has shifted"):
         watch(noisy(StopRules(evaluations=700), 1, duration_s=40.0), look, every_s=0.01, problem=Gaussian())
     assert not any(shown)
+
+
+def test_a_search_in_batches_earns_repeats_by_its_calls_but_no_fewer_than_a_short_one():
+    def size(evaluations, batch):
+        return budget.at_the_end(Contest(), budget.Pace(evaluations, 1, 4, 1e-3, batch), is_stopped=False).size
+
+    assert (size(10**5, 1), size(10**5, 1000), size(10**8, 1000)) == (3000, budget.SHORT_REPEATS, 3000)

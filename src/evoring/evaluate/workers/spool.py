@@ -146,6 +146,10 @@ class SpoolWriter:
         self._offset = offset + size
         return True
 
+    def close(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
+
     def _create(self, side: int) -> int:
         with contextlib.suppress(FileExistsError):
             os.mkdir(os.path.dirname(self._stem), 0o700)
@@ -221,6 +225,7 @@ class Spool:
         def write() -> None:
             for entry in entries:
                 writer.append(msgspec.msgpack.encode(entry))
+            writer.close()
 
         _attempt(write)
 

@@ -129,15 +129,16 @@ class Contests:
             return partial(self._play if contest.nonce == self._ctx.session else self._take_over, contest)
         target = self._ctx.run.stop.target_fitness
         may_have_it = target is not None and run_state.best_rank[0] >= target * self._ctx.sign
-        plan = budget.during_the_run(contest, self._progress()[0], may_have_it)
+        plan = budget.during_the_run(contest, self._progress()[0], may_have_it, self._repeats.children_per_call)
         is_due = plan and self._index.ranking and not run_state.stop_reason
         return partial(self._begin, replace(contest, closes=NO_END), plan) if plan and is_due else None
 
     def _pace(self) -> budget.Pace:
         (evaluations, elapsed_s), peers = self._progress(), self._repeats.evaluators()
         evaluators = sum(peers.values())
-        evaluation_s = max(elapsed_s, 1e-3) * evaluators / max(evaluations, 1)
-        return budget.Pace(evaluations, len(peers), evaluators, evaluation_s)
+        batch = self._repeats.children_per_call
+        evaluation_s = max(elapsed_s, 1e-3) * evaluators / max(evaluations / batch, 1)
+        return budget.Pace(evaluations, len(peers), evaluators, evaluation_s, batch)
 
     async def _begin_the_last(self, contest: Contest) -> Contest:
         plan = budget.at_the_end(contest, self._pace(), self._register.run_state.stop_asked)

@@ -50,6 +50,7 @@ class Repeats:
         self._register = register
         self._lookup = lookup
         self._evaluator = evaluator
+        self.children_per_call = evaluator.batch or 1  # while a repeat has a call to itself
         self._batches: dict[tuple[int, int], asyncio.Task[Batch]] = {}  # by step and nonce
         ctx.rpc.serve(AskBatch, self._on_ask)
         register.listeners.append(self._drop_earlier_rounds)
