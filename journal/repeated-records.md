@@ -80,15 +80,16 @@ Repeats as a share of the evaluations, simulated, on `nk` at 0.8 s with costs fr
 |---|---|---|
 | A round each 0.8 s | 15.5 to 16.4% | 3.2 to 3.3% |
 | Each peer names when its records are due, and the hub waits for the first of those | 11.8 to 13.4% | 2.8 to 3.3% |
-| **That, with a grace of 1.5 s** | **6.8 to 7.9%** | **1.4 to 1.8%** |
+| That, with a grace of 1.5 s | 6.8 to 7.9% | 1.4 to 1.8% |
+| **With a grace of 1 s, and put off for at most 1.8 s** | **8.4 to 9.7%** | **2.2 to 2.5%** |
 
-On 600 cores, one seed, they are 0.32% before and 0.31% after, without the joins: that search ends in 22 s. The seconds to the target differ more between seeds (136 to 152 before and 138 to 165 after, on 8 cores) than the 9% that this saves.
+On 600 cores, one seed, they are 0.32% before and 0.31% with the longer grace, without the joins: that search ends in 22 s. The seconds to the target differ more between seeds (136 to 152 before and 126 to 145 after, on 8 cores) than the 7% that this saves.
 With `studies.records --climb` and evaluations of 10 s on 8 cores, the second rule left the cost at 15%, but made all lists exact where a third had not been.
 
 - **Deadlines alone did little.** I expected them to halve the cost. But a record is due three of its own evaluations after it was found, and the repeat may wait for a job that is three times as slow. With frequent records, some quick one was always due at once.
-- **The grace is P8's own 5 s.** A poll's list is exact for 3.3 s, so a result had to be copied 1.5 s after it was due, although the next poll comes after 2 s. Now a poll reports how far beyond those 1.5 s the oldest record is, and its list expires so much sooner. Readers then ask for a new poll earlier. A peer with a slow or lossy network does not plan on the grace.
-  My first version forgot a record once it had left the outbox. One that the outbox dropped for better ones, which were not due yet, was then missing from an exact list for 5.4 s. The checker now also demands exact ranks until 2.5 s after a record is due, where it stopped at 1 s.
-- **A later repeat shows the best later.** Repeats of cost c that are P apart delay the answer of a run of T by cT/P + P/2, so the hub spaces them by the root of 2cT, unless a record is due first. A fixed share of 0.25% would have put off every record in a young ring of 64 cores. A record that meets the target, or that a client waits for, is repeated at once.
+- **The grace is P8's own 5 s.** A poll's list is exact for 3.3 s, so a result had to be copied 1.5 s after it was due, although the next poll comes after 2 s. Now a poll reports how far beyond those 1.5 s the oldest record is, and its list expires so much sooner. With a grace of 1.5 s it could expire before the next heartbeat, and an earlier poll finds the leaders that wait for the beat: six of seven seeds had lists with no exact rank. With 1 s none of nine has. A peer with a slow or lossy network does not plan on the grace.
+  My first version forgot a record once it had left the outbox. One that the outbox dropped for better ones, which were not due yet, was then missing from an exact list for 5.4 s. The checker now also demands exact ranks until 2 s after a record is due, where it stopped at 1 s.
+- **A later repeat shows the best later.** Repeats of cost c that are P apart delay the answer of a run of T by cT/P + P/2, so the hub spaces them by the root of 2cT, unless a record is due first. A fixed share of 0.25% would have put off every record in a young ring of 64 cores. I first let a slow function's repeat wait for a whole evaluation, as P8 allows. The outside check then found a record of 5 s shown after more than 15 s, so no repeat is put off for over 1.8 s. A record that meets the target, or that a client waits for, is repeated at once.
 
 | Not built | Why |
 |---|---|
@@ -98,7 +99,7 @@ With `studies.records --climb` and evaluations of 10 s on 8 cores, the second ru
 | Another machine repeats it, with no reference | Half the cost where it is already small, and no gain on one machine |
 | Repeats only while somebody reads | The first read after a pause would break P8 |
 
-What is left is set by P8: two evaluations in about 3 s, on any ring whose records never cease. With evaluations of minutes the grace is nothing, and it is two in each one or two evaluations' time.
+What is left is set by P8: two evaluations in about 2.5 s, on any ring whose records never cease. With slower evaluations the grace counts for less: at 8 s, 600 cores spent 1.2% under the first two rules, which misses the aim of 0.3%.
 **One core pays most,** since its repeat fills all three evaluations and cannot be put off: five one-core peers with a record in every wave of 20 s spend a third of their time on repeats.
 
 The same bound keeps two known issues open. A repeat needs the reference, which may be far slower than a quick record. And one worker with three objectives has five evaluations to make where P5 allows three. Neither has a fix on a lone peer.

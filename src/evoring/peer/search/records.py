@@ -48,7 +48,7 @@ from evoring.peer.search.state import State
 from evoring.peer.storage.leaders import Rank
 from evoring.peer.waiting import AutoResetEvent, now, until, within
 
-GRACE_S = 1.5
+GRACE_S = 1.0  # so a list still lasts until the next heartbeat
 LAST_S = 1.0  # for repeats, in a peer that is about to exit
 TIMES_KEPT = 16  # of evaluations, to know how long the next may take
 DUE_NAMED = 8  # records, in one request
@@ -85,6 +85,7 @@ class Records:
         self._wake = AutoResetEvent()
         self._asked: AskToRepeat | None = None  # the latest, while it has no answer
         self._is_repeating = False
+        self._asking_since: float | None = None  # for a turn, with no repeat having ended since
         self._unlisted: dict[Rank, float] = {}  # of those that were posted within their grace: its end
         self._seconds: deque[float] = deque(maxlen=TIMES_KEPT)
         self._turns = RepeatTurns(ctx, self._bar, self._note_passed, self._listeners)
@@ -144,7 +145,9 @@ class Records:
     def _look(self) -> None:
         self._release()
         if self._is_repeating or not (bests := self._bests_due()):
+            self._asking_since = None
             return
+        since = self._asking_since = now() if self._asking_since is None else self._asking_since
         best, scores = bests[0], highest(*(self._scores(each.record) for each in bests))
         is_urgent = bool(self._awaited or self._is_a_goal(scores) or self._is_ending())
         if best.is_listed:
@@ -152,7 +155,8 @@ class Records:
             self._ctx.spawn(self._repeat())
         elif not self._asked or (self._asked.scores, self._asked.is_urgent) != (scores, is_urgent):
             seconds = best.seconds or self._ctx.run.reference.seconds
-            self._asked = AskToRepeat(self._bar(), scores, seconds, is_urgent, self._takes_s(bests), self._due(scores))
+            due = self._due(scores, latest=since + GRACE_S + (takes_s := self._takes_s(bests)))
+            self._asked = AskToRepeat(self._bar(), scores, seconds, is_urgent, takes_s, due)
             self._ctx.spawn(self._ask(self._asked))
 
     def _takes_s(self, bests: list[Unrepeated]) -> float:
@@ -163,9 +167,10 @@ class Records:
         is_slower = self._evaluator.slots < 2 * len(bests) or any(each.record.bundle for each in bests)
         return longest_s + repeat_s * (1 + is_slower)
 
-    def _due(self, of_all: Scores) -> tuple[tuple[Scores, float], ...]:
+    def _due(self, of_all: Scores, latest: float) -> tuple[tuple[Scores, float], ...]:
         """A record is left out if one that is as good is due sooner. The last stands for all later ones.
 
+        With the `latest` time, even a slow function's best is shown at most a few seconds later than it could be.
         Where polls are slow, readers cannot renew a list that expires early, so the grace is not counted on.
         """
         health = self._ctx.health
@@ -174,7 +179,7 @@ class Records:
         for each in sorted((each for each in self._waiting.values() if not each.is_listed), key=lambda each: each.due):
             if len(due) < DUE_NAMED and not covers(bar, scores := self._scores(each.record)):
                 bar = highest(bar, scores)
-                due.append((scores if len(due) + 1 < DUE_NAMED else of_all, each.due - start))
+                due.append((scores if len(due) + 1 < DUE_NAMED else of_all, min(each.due, latest) - start))
         return tuple(due)
 
     def _scores(self, record: Record) -> Scores:
@@ -245,7 +250,7 @@ class Records:
 
     def _note_passed(self, scores: Scores) -> None:
         if not covers(self._passed, scores):
-            self._passed = highest(self._passed, scores)
+            self._passed, self._asking_since = highest(self._passed, scores), None
             self._release()
 
     def _tell_the_listeners(self) -> None:
@@ -281,7 +286,7 @@ class Records:
                     fields = {"fitness": record.fitness, "again": found.fitness, "seconds": round(now() - began, 6)}
                     self._ctx.log("record_repeated", id=record.id.hex(), **fields)
                     self._settle(best, found)
-        self._is_repeating, self._asked = False, None
+        self._is_repeating, self._asked, self._asking_since = False, None, None
         self._look()
         self._on_progress()
         if not self._asked:

@@ -14,7 +14,7 @@ from evoring.proving.history import Evaluation
 
 BEHIND_S = 5.0
 REPEAT = 3  # evaluations: the one that is under way, the reference and the record
-SPARE_S = 2.5  # that a record may wait beyond those, and still have its copies in time
+SPARE_S = 2.0  # that a record may wait beyond those, and still have its copies in time
 
 
 class _Rise:
