@@ -62,3 +62,11 @@ The new run file replaces the old in one step, after the hosts have been checked
 | `up` moves each host's folder aside, and imports it | Chosen. It needs a fleet |
 
 **What the tests found.** A second rescoring was refused only while `status` said `importing`. With a host away it says `not_imported`, so the second went ahead, and every launcher then refused to fork half an import. And since an old client's file now reaches the new run, `backup` with it would have added new scores to a backup of the old run. It, `export` and `reevaluate` now compare the run's id.
+
+## Figures
+
+Five hosts in network namespaces shared two cores with the client, on a busy machine. The first `up` took 17 s, and sent each host 56 MB. Three upgrades in a row followed, each to another wire version and with one host switched off. Each sent a host 1.3 MB, and the longest gap between two evaluations of a host was 3.4 to 4.7 s. `best` answered at once after each. The command took 19 s, of which 10 were the wait for the absent host.
+
+The target that 50 hosts take under twice as long as 5 has not been measured, since 50 would share those two cores. All steps run side by side, so the client's uplink decides: 50 times 56 MB is 22 s at 1 Gbit/s and 2 s at 10. One host alone took 9 s, so the first `up` should miss the target on the slower link. Upgrades and resumes send too little for that to matter.
+
+Two more wrong guesses showed in those runs. Hosts were given each other as `--join`, so one on which another run had the port turned all others away; they are now only addresses where peers were last seen. And a module on `PYTHONPATH` that has no version is in no list of the run's packages, so the build also follows the problem's imports.

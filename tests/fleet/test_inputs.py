@@ -36,12 +36,16 @@ def test_wrong_options_are_refused_before_there_is_a_run(tmp_path):
 def test_a_build_has_what_the_run_needs_wherever_that_lies_and_no_more(tmp_path, monkeypatch):
     (tmp_path / "shared_code").mkdir()
     (module := tmp_path / "shared_code/__init__.py").write_text("__version__ = '1'")
+    (tmp_path / "shared_code/patients.csv").touch(0o600)
+    (tmp_path / "shared_code/credentials.json").touch()
+    module.chmod(0o644)
     monkeypatch.syspath_prepend(tmp_path)
     needs = Reference(packages={"sklearn": "", "shared_code": "1"}, requirements={"sklearn": "scikit-learn==1"})
     files = build.files_for(replace(create_run(Search(), None, {}), reference=needs))
     tops = {name.split("/")[3] for name in files if name.startswith(build.SITE)}
     assert {"evoring", "msgspec", "sklearn", "scipy", "shared_code"} <= tops
     assert not {"pytest", "pandas", "mypy"} & tops and not [each for each in tops if "editable" in each]
+    assert [name for name in files if "shared_code" in name] == [f"{build.SITE}/shared_code/__init__.py"]
     name = build.name_of(files)
     module.write_text("__version__ = '1'  # edited")
     assert build.name_of(files) != name

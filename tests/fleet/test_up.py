@@ -57,3 +57,19 @@ def test_a_fleet_starts_grows_takes_an_edit_stops_and_resumes_past_a_host_that_i
     evoring("stop", "--dir", ring)
     evoring("status", "--dir", ring, "--watch")
     evoring("export", "--dir", ring, "--out", hosts.hidden / "results")
+
+
+def test_a_host_that_cannot_take_part_is_named_with_its_reason_and_stops_no_other(hosts):
+    search, ring = write_search(hosts.hidden / "project"), hosts.hidden / "ring"
+    hosts.boot(1, 2)
+    hosts.list(1)
+    assert (
+        "no-python: not found"
+        in evoring("up", search, *hosts.options, "--dir", ring, "--python", "no-python", code=1).stderr
+    )
+    evoring("up", "--dir", ring, "--python", "python3")
+
+    hosts.list(1, 2)
+    second = evoring("up", search, *hosts.options, "--dir", hosts.hidden / "second", code=1)
+    assert "h2: peer 0 runs" in second.stdout and "h1: copying" not in second.stdout
+    assert "1 of the hosts failed:\n  h1: peer m0: cannot listen on" in second.stderr

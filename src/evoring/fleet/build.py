@@ -14,6 +14,9 @@ from importlib import metadata
 from pathlib import Path
 
 from evoring.evaluate.project.contents import digest
+from evoring.evaluate.project.packages import imports_of
+from evoring.evaluate.project.privacy import may_be_data
+from evoring.evaluate.project.selection import Withheld
 from evoring.model.search import Run
 
 ABI = str(sysconfig.get_config_var("SOABI"))
@@ -30,11 +33,12 @@ def files_for(run: Run) -> Files:
     wanted = ["evoring", *run.reference.requirements.values()]
     files = {name: path for each in _with_requirements(wanted) for name, path in _installed(each)}
     own = {Path(name.removesuffix("/__init__.py")).stem for name in run.project.files if name.endswith(".py")}
-    modules = {*run.reference.packages, *run.reference.requirements} - own
+    imported = imports_of(run) if run.problem.has_project else ()
+    modules = {*run.reference.packages, *run.reference.requirements, *imported} - own
     listed = {name.split("/")[3].partition(".")[0] for name in files if name.startswith(SITE)}
     files = {name: path for name, path in files.items() if not name.startswith(f"{SITE}/evoring/")}
     for module in sorted({"evoring", *modules - listed}):
-        files.update(_of_module(module))
+        files.update(_of_module(module, Withheld(run.problem)))
     return {name: path for name, path in files.items() if path.is_file()}
 
 
@@ -66,16 +70,28 @@ def _installed(distribution: metadata.Distribution) -> Iterator[tuple[str, Path]
             yield name, Path(str(distribution.locate_file(file)))
 
 
-def _of_module(module: str) -> Iterator[tuple[str, Path]]:
+def _of_module(module: str, withheld: Withheld) -> Iterator[tuple[str, Path]]:
+    """A package's folder may hold more than code, so what is hidden, ignored or more private than it stays here."""
     try:
         spec = importlib.util.find_spec(module)
     except (ImportError, ValueError):
         return
     if spec and spec.submodule_search_locations:
         for top in map(Path, spec.submodule_search_locations):
-            for path in top.rglob("*"):
-                is_hidden = any(part.startswith(".") for part in path.relative_to(top).parts)
-                if not is_hidden and (path.suffix != ".pyc" or f".{sys.implementation.cache_tag}." in path.name):
-                    yield f"{SITE}/{module}/{path.relative_to(top)}", path
+            readers = max((_readers(each) for each in top.glob("*.py")), default=0)
+            for path in filter(Path.is_file, top.rglob("*")):
+                name = f"{module}/{path.relative_to(top)}"
+                is_private = module != "evoring" and (
+                    readers & ~_readers(path)
+                    or not may_be_data(name)
+                    or withheld.pattern_for_added(f"./{name}", str(path))
+                )
+                is_of_another_python = path.suffix == ".pyc" and f".{sys.implementation.cache_tag}." not in path.name
+                if not ("/." in name or is_private or is_of_another_python):
+                    yield f"{SITE}/{name}", path
     elif spec and spec.has_location and spec.origin:
         yield f"{SITE}/{Path(spec.origin).name}", Path(spec.origin)
+
+
+def _readers(path: Path) -> int:
+    return path.stat().st_mode & 0o044

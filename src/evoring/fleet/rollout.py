@@ -94,7 +94,6 @@ class Rollout:
         if not self.sessions:
             return
         contacts = self._contacts()
-        joins = [word for each in contacts.peers for word in ("--join", each)]
         with _uninterrupted():
             commit()
             self._folder.note_contacts(merged(contacts, self._folder.contacts()))
@@ -104,7 +103,7 @@ class Rollout:
                 for each in filter(doubts.get, outdated):
                     self._tell(f"{each.host.name}: {doubts[each]}")
             self._each(self._send_the_update)
-            self._each(lambda each: each.ask("start", setup=setups[each], options=[*self._options(each), *joins]))
+            self._each(lambda each: each.ask("start", setup=setups[each], options=self._options(each)))
 
     def send_the_update(self) -> None:
         self._each(self._send_the_project)
@@ -221,6 +220,7 @@ class Rollout:
             return path.read_text(encoding="utf-8")
 
     def _options(self, session: Session) -> list[str]:
+        """No --join: a host on which another run has the port would then turn the others away."""
         fleet, host = self._fleet, session.host
         given = {"host": session.address, "port": fleet.port, "http-port": fleet.http_port, "zone": host.zone}
         given |= {"evaluators": fleet.evaluators, "from": "backup" * (host.name == fleet.importer)}
