@@ -27,7 +27,7 @@ from typing import Any
 import msgspec
 
 from evoring.fleet.bootstrap import BUILDS, serve
-from evoring.host.folder import refuse_later_format
+from evoring.host.folder import id_in, refuse_later_format
 from evoring.launch import handovers
 from evoring.launch.fetching import require_what_is_not_sent
 from evoring.launch.folder import RingFolder
@@ -112,6 +112,10 @@ class Agent:
             sync_name(self._ring.path.rename(f"ring-{held.run_id}"))
         if run.rescorings and data_folders(old := Path(f"ring-{run.fork.run_id}").absolute()):
             options = [*options, f"--from={old}"]
+        if all(
+            id_in(data) is None for data in self._ring.all_data()
+        ):  # it has met no ring, so the invitation knows best
+            self._ring.contacts_file.unlink(missing_ok=True)
         build = Path(sys.prefix)
         Path("draft").unlink(missing_ok=True)
         Path("draft").symlink_to(f"{BUILDS}/{build.name}")

@@ -31,6 +31,7 @@ from evoring.launch.invitation import for_joiners, merged
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import STORE, write_run
 from evoring.model.search import Contacts, Run, stays_inside
+from evoring.model.tickets import Tickets
 from evoring.results.fork.folders import remembered
 
 T = TypeVar("T")
@@ -45,6 +46,7 @@ class Rollout:
         self.sessions: list[Session] = []  # of the hosts that have not failed
         self._folder, self._fleet, self._run, self._tell = folder, fleet, run or folder.load_run(), tell
         self._opened: list[Session] = []
+        self._start_again: Callable[[Session], None] | None = None  # alone, if it may know of other hosts
 
     def __enter__(self) -> Self:
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -81,7 +83,8 @@ class Rollout:
             self._fail(each, f"it is at {each.address}, like {first_at[each.address].host.name}")
         files = build.files_for(updates.latest(self._run))
         parcel = Parcel(f"{BUILDS}/{(name := build.name_of(files))}", files)
-        running = self._each(functools.partial(self._stage, parcel, name, self._invitation(self._contacts())))
+        invitation, staged = self._invitation(self._contacts()), len(self.sessions)
+        running = self._each(functools.partial(self._stage, parcel, name, invitation))
         run_file = self._invitation(Contacts())
         setups = {each: digest([name, run_file, self._options(each)], 12).hex() for each in self.sessions}
         outdated = [each for each in self.sessions if running[each] not in (None, setups[each])]
@@ -105,6 +108,19 @@ class Rollout:
             self._each(self._send_the_update)
             self._each(lambda each: each.ask("start", setup=setups[each], options=self._options(each)))
 
+        def start_again(session: Session) -> None:
+            session.ask("stop")
+            session.ask("check", invitation=self._invitation(self._contacts()), variables={})
+            session.ask("start", setup=setups[session], options=self._options(session))
+
+        self._start_again = start_again if staged > 1 or any(running.values()) else None
+
+    def _leave_the_last_alone(self) -> None:
+        """A lone peer founds no ring while it knows of silent ones. But only this folder could have started that."""
+        if self._start_again and len(self.sessions) == 1 and not Tickets(self._folder.path, self._run.run_id).count():
+            self._each(self._start_again)
+            self._start_again = None
+
     def send_the_update(self) -> None:
         self._each(self._send_the_project)
         self._each(self._send_the_update)
@@ -121,7 +137,8 @@ class Rollout:
         """Until each host has a peer in the ring. `begin` starts a new run with so many peers, or raises Unsure."""
         began, waiting, first_answer = time.monotonic(), list(self.sessions), float("inf")
         while waiting:
-            looks = self._each(self._look, waiting)
+            self._leave_the_last_alone()
+            looks = self._each(self._look, [each for each in waiting if each in self.sessions])
             waiting = [each for each in waiting if each in looks and looks[each][1]]
             answering = [http for http, why in looks.values() if http and why]
             first_answer = min(first_answer, time.monotonic()) if answering else first_answer
