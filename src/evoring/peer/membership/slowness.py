@@ -54,7 +54,7 @@ class Slowness:
             self._late_since = min(self._late_since, now())
             if now() - self._late_since >= LASTS_S and (cause := self._cause()):
                 self._declare(cause)
-            for peer in members.others(1 if len(self._answers) >= ANSWERS else 2):
+            for peer in members.others(max(1, ANSWERS - len(self._answers))):
                 ctx.rpc.ask(peer, AskDelay(), ASK_S, functools.partial(self._note_answer, now()))
         if self._well_looks >= WELL_LOOKS or members.mine.is_slow:
             self._late_since = math.inf
