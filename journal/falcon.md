@@ -165,6 +165,26 @@ The whole of `falcon-far` was not run on that code. A wave alone was, once on ea
 - Islands that fill within a second offer all their founders to the archive before there is a floor. `falcon` then took over 3 CPU-minutes for a tenth of a second. With `fill_cost_s = 0.1`, its whole warm-up took 15.
 - The runs that compare traffic let their peers share equal configs and member rows, to save memory.
 
+## At a tenth of the size, for 0.6.0
+
+Simulated with seed 0, once each, by `evoring simulate NAME --peers N --measures`. `falcon-heavy` is at its full size. The others have a 25th of the weights and bandwidth. Every run kept every promise that it exercised. Misses are bold.
+
+| Measure | Target | `falcon`, 31 peers | `-far`, 31 | `-narrow`, 200 | `-heavy`, before | `-heavy` |
+|---|---|---|---|---|---|---|
+| Goodput, % | 99; heavy 95 | 99.18 | **98.88** | **98.48** | **80.4** | **85.8** |
+| Zone lost: copies restored; retired after the order's time, s | 30; 10 | 3; 2.6 | 5; 4.5 | 3; 2.3 | 8; 4.7 | 8; 4.7 |
+| The others' fall, points; for how long, s | 3; 30 | 0.9; 0 | **3.9**; 5 | **5.9**; 5 | **58; 95** | **7; 95** |
+| Wave: leavers that did not hand over | 0 | 0 | 0 | 0 | **6 of 6** | **3** |
+| The others' fall, points | 3 | 0 | 0 | 0.1 | **41** | **26** |
+| `best`, p50 and p99, ms | 20, 300; far 120, 360 | 8, 51 | **127, 482** | 9, 105 | 7, 19 | 7, 19 |
+| `top`, likewise | | 9, 27 | **128**, 317 | 9, 99 | 7, 20 | 7, 20 |
+| `best` and `top` answered, % | 99.9 | 100 | 100 | 100 | 100 | 100 |
+| Oldest count; last done to finished, s | 5; 10 | 3.4; 0.2 | 3.3; 1.1 | 2.6; 1.3 | 3.8; 0.2 | **5.9**; 0.2 |
+
+- **`falcon-fast` did not end** in 30 minutes on a shared core, so it has no figures.
+- `-far` and `-narrow` ran on `e40f542e`, and `-far` with its full weights. On that commit `falcon` fell by 3.0 points, against 0.5 before the wide island and 0.9 after the later changes to it.
+- The last column has [the changes to waves and adoption](heavy-waves.md#choosing-the-heirs), and also everything else that landed between the two runs. The choice of heirs alone gave 79.5% and 4 misses.
+
 ## Two earlier changes, reviewed
 
 - "Let the checker see that a peer which has moved can be stranded" is right. It excuses a retirement only if the peer has a new address, nobody was given it, and no address that the peer can know was alive for over a second. A drill never records a move, and so gets no such excuse.

@@ -30,6 +30,9 @@ On the same three peers, with 35,200 slept evaluations a minute before the pause
 
 ## What is left
 
+**The pause itself still costs the other two.** In a second run, on cores that were full, they made 21% of their rate during the 6 s, 71% in the next 5 s, and then all of it. That is not traced.
+With a few thousand leaders or fewer they lost nothing in the first 4 s. Two of three peers can give no leader its three copies, so the likely cause is the limit on a peer's backlog of leaders, and not the index.
+
 A peer that agrees still answers with one bit for each leader, which is 12.5 KB at the largest size. The news of a poll grows with the rate of new leaders, and not with the size.
 
 ## Listing clients

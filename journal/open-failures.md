@@ -52,6 +52,15 @@ In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md
 | 852000005 | 20 MB, 14 s | Eight of nine peers leave. The last one's link is 68% full, since the links of two senders are full. Over two thirds of what those send goes to peers that are leaving too. Why they go on fetching is not traced. It fails on `4d895977` too |
 | 854000135 | 8 MB, 10 s | Five of nine leave just after a tenth has joined, with round trips of 60 ms between zones. The newcomer's link is the fullest, at 90%. The fetches are not traced |
 
+### Seeds from 771000000
+
+154 scenarios of the four kinds were run on several commits, while slow peers, large indexes and heavy waves were changed. 42 of them were chosen for having bundles and peers that go. Two fail, and neither loses anything.
+
+| Seed | What |
+|---|---|
+| 772000008 | **`top` calls too few ranks exact in a calm ring.** The run is noisy, each peer has 16 evaluators, and results outrun the floor. One peer's leaders had waited 1.55 s for their copies, just over the limit. The code before those changes fails too, if the jitter is changed by 1% |
+| 774000044, with `--elastic`, 4 to 14 peers | **A drain does not end.** Every disk is damaged twice. The leaver has acknowledged entries whose weights no peer can read, and waits since they may only be away. It passes on `6fd57fa5`, probably since the damage then hits other files. Two runs of one commit gave different fingerprints, which is not traced |
+
 ### Seeds from 860000000
 
 Of 5,587 more, 13 failed. The checker finds no lost archived result in them.

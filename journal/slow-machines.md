@@ -32,13 +32,16 @@ Eight real peers on three busy cores, with slept evaluations of 0.2 s. Clients a
 
 | The slow peer | The slowest healthy peer's rate, before and now | Exact lists | Slowest submit | Flag set after |
 |---|---|---|---|---|
-| 256 kbit/s each way | 71%, 98% | 0 of 83, 152 of 159 | 11.8 s, 2.4 s | 12 s |
-| Runs for 50 ms in each 1.55 s | 31%, 98% | 7 of 89, 173 of 173 | 10.3 s, 1.3 s | 6 s |
+| 256 kbit/s each way | 71%, 100% | 0 of 83, 164 of 164 | 11.8 s, 1.8 s | 12 s |
+| Runs for 50 ms in each 1.55 s | 31%, 100% | 7 of 89, 169 of 172 | 10.3 s, 0.4 s | 6 s |
 | Syncs of 5 s | 88%, 98% | 116 of 171, 165 of 165 | 1.4 s, 0.5 s | 8 s |
+
+The peer on the narrow link was at times declared down instead. An earlier run of it had 152 of 159 lists exact, and a submit of 2.4 s.
+On cores that other work filled too, the starved peer once took 16 s to set its flag, and its neighbours ran at 81% over the window. It has since asked for all four reports at once, but that load was not staged again.
 
 ## What went wrong
 
-- The first version waited 3 s for the others' reports. A peer on 3% of a core needed longer to read them, so it never said that it was slow. It now asks one peer at each look, and uses whatever has come.
+- The first version waited 3 s for the others' reports. A peer on 3% of a core needed longer to read them, so it never said that it was slow. It now asks at each look, and uses whatever has come.
 - When a delay on all links ended, two peers compared their own last slow calls with the others' first quick reports. The reports of the whole spell now count.
 - When all disks had been slow and recovered, the last to end its sync was passed over, and spare copies were made. A slowness that was shared now stays excused for as long again as that sync has taken.
 - Submits took 1.1 s, since the search for an earlier result waited for the slow peer. It now leaves that out, as it does a dead one.
@@ -46,7 +49,7 @@ Eight real peers on three busy cores, with slept evaluations of 0.2 s. Clients a
 
 ## What is left
 
-- Until the flag is set, which takes 5 to 13 s, the ring suffers as before.
+- Until the flag is set, which takes 6 to 16 s, the ring suffers as before.
 - A search for an id that its holders lack still asks the slow peer, and waits up to 0.7 s for it. So does a submit in a ring of over 32, whose searches share one poll.
 - A link that carries its own peer's copies but not the others' has the flag go on and off, every 20 to 25 s.
 - A peer that is slow by less than the thresholds, or one of over a quarter, is still waited for.
