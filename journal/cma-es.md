@@ -76,4 +76,4 @@ Separable functions pay for the gain, since the island has fewer children: the s
 `breed` had no state, and sees no losers. We did not build two other designs. A state in each worker would learn from a share of the results only. A log that every worker replays would fit each model once for each worker.
 So the workers of a machine share two files, which are a cache. A worker that finds them locked breeds from the island, so a stopped worker stops nobody.
 
-Each machine therefore runs its own CMA-ES. When other machines find the bests, its share falls to 15%. A ring of many narrow machines gains less from it than one wide machine.
+Each machine therefore ran its own CMA-ES, and a ring of many narrow machines gained less from it than one wide machine. Since 0.6.0 the files are gone, and the ring has [one distribution](one-distribution.md).
