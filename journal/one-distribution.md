@@ -50,7 +50,7 @@ Tuning used a serial model with late results, on the lander, on `policy` of `stu
 
 The centre is better than its samples, but its one draw is seldom among the leaders. So the hub evaluates it now and then, and archives the latest for each contest, against two leaders and the last winner. At first it won, and the contest then gave up, since only a leader could be pinned.
 
-On `policy` at 600 cores, the centre is at its target after 15 s, but a client read such a winner only after 73 s. A round asked two peers for 40 repeats each. With two rounds, and 16 repeats for each peer, it took 45 s, and we then made that 8.
+On `policy` at 600 cores, the centre is at its target after 15 s, but a client read such a winner only after 73 s. A round asked two peers for 40 repeats each. With two rounds, and 16 repeats for each peer, it took 45 s, and with 8 it takes 38 s.
 
 ## CMA-ES
 
