@@ -53,7 +53,7 @@ def scenario_of(race: Race) -> Scenario:
     is_noisy, islands = bool(given.noise or (function and function.is_noisy)), json.loads(given.islands)
     leaders = ArchiveSettings().size
     if function and function.space.size > SMALL_ARRAYS:  # as `init` would fit them
-        islands, leaders = {"count": 1, "population": MOST_LEADERS} | islands, MOST_LEADERS
+        islands, leaders = {"count": 1, "population": MOST_LEADERS, "wide": False} | islands, MOST_LEADERS
     elif function:
         islands = asdict(ISLANDS) | islands
     faults: list[Fault] = [Churn(per_minute=given.churn, down_s=60)] if given.churn and peers > 1 else []

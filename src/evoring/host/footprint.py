@@ -84,6 +84,8 @@ def _for_arrays(run: Run, numbers: int) -> dict[str, float]:
     """While a search improves, most results are among a thousand leaders, and each would store its arrays."""
     size = min(max(LEADERS_NUMBERS // numbers, FEWEST_LEADERS), MOST_LEADERS)
     islands = {} if run.problem.objectives or run.problem.niches else {"islands.population": size}
+    if islands and run.problem.method != "islands":  # a distribution breeds from none, so pushes would be wasted
+        islands["islands.wide"] = False
     return islands | {
         "islands.count": 1,
         "islands.founders": FEWEST_LEADERS,
