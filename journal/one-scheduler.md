@@ -13,7 +13,7 @@ Four controllers decide what a peer sends, and none sees the others' bytes.
 | `replication/crossing.py` | What goes to other zones | How overdue a payload is |
 | `search/window.py` | Leaders on their way | The time to an acknowledgement |
 
-So a bundle of the lowest priority takes the link from a late first copy of records. The receiver has no say at all: in a wave, an heir with an urgent copy coming got 3 of its 14 bundles in 10 s for that copy, and the rest for copies that could wait.
+So a bundle of the lowest priority takes the link from a late first copy of records. The receiver has no say at all: in a wave, an heir with an urgent copy coming got 3 of its 14 bundles in 10 s for that copy, and the rest for others.
 
 ## The design
 
