@@ -21,3 +21,22 @@ So a batch in any doubt is thrown away, its first job is done alone, and the res
 
 A call that raises, crashes or times out goes back into the queue in eight parts, and a part of one is an ordinary evaluation. Bisecting inside the worker would save its replacements, but would keep scores from a process in which user code has failed, and would not serve for crashes.
 One bad point in 1,000 costs about 30 calls and five workers. A function with many bad points should return NaN or an exception in their places, which costs nothing.
+
+## Repeats
+
+A repeat or a draw has a call to itself, and may take as long as a whole batch. So a noisy search earns them by its calls, but gets no fewer than a short search does. Putting repeats into batches was not built: a function that gives one seed to a whole call would make copies of one draw.
+Records are still repeated singly. With calls of 1 s and a record in every batch, those took about half of all calls.
+
+## What it gains
+
+`python -m studies.speed.functions batch`: a sphere of 100 floats for 10 s, on 4 idle cores, three runs in turn.
+
+| | Points a second | The best |
+|---|---|---|
+| One at a time, at `6fd57fa5` | 298 to 338 | 3e-11 to 6e-9 |
+| `batch=1000`, at `f2b04cbf` | 9,311 to 11,375 | 18 to 32 |
+
+Three earlier runs gave 11,430 to 15,000. **The aim of 50,000 is missed,** and this design cannot reach it on four cores, which allow 80 µs for a point. A profile on busy cores gave about 90 µs in the peer and 55 in the workers.
+Of the peer's, a fifth compressed the history's rows of 1 KB, a fifth saved the waiting children and leaders, and a tenth named 98 parents for each child. The last is now done once for each order, and was not timed by itself.
+
+**More points are not a sooner answer.** The model fits a sphere exactly, and 5,000 children of one population of 96 are a poor use of 5,000 evaluations. Batches pay where a call is dear, and a method that suits large generations is the next step.

@@ -82,8 +82,8 @@ class ProblemSettings(Section, frozen=True):
     checkpoint_mb: Annotated[float, Meta(gt=0, le=1e12)] = 20_000.0  # for each evaluation
     method: Literal["auto", "es", "islands"] = "auto"  # of a function with a space; see `optimize/methods/choice.py`
     # The most structures that one call of `evaluate_batch` gets; 0: 256. With it, a function with a space gets many
-    # points at once, which made one of 100 floats 50 times as fast. It is off since the function must be written for
-    # that. Set it if one call can score many points in little more time than one. See journal/batches.md.
+    # points at once, and one of 100 floats scored 30 times as many a second. It is off since the function must be
+    # written for that. Set it if one call scores many points in little more time than one. See journal/batches.md.
     batch: Annotated[int, Meta(ge=0, le=100_000)] = 0
 
     def __post_init__(self) -> None:
