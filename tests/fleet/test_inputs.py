@@ -3,11 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from evoring.cli import target
 from evoring.fleet import build
 from evoring.fleet.hosts import Host, read_hosts
 from evoring.launch.creation import create_run
+from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
-from evoring.model.search import Reference, Search
+from evoring.model.files import write_run
+from evoring.model.search import Contacts, Reference, Search
 from tests.ring.harness import refusal, write_search
 
 
@@ -49,3 +52,12 @@ def test_a_build_has_what_the_run_needs_wherever_that_lies_and_no_more(tmp_path,
     name = build.name_of(files)
     module.write_text("__version__ = '1'  # edited")
     assert build.name_of(files) != name
+
+
+def test_a_command_does_not_wait_for_a_peer_in_a_fleets_folder(tmp_path, monkeypatch):
+    (folder := RingFolder(tmp_path)).fleet.touch()
+    write_run(create_run(Search(), None, {}), folder.run_file)
+    folder.note_contacts(Contacts(http=("127.0.0.1:1",)))
+    monkeypatch.setattr(target.time, "sleep", lambda _: pytest.fail("it waits"))
+    with target.Target(dir=tmp_path, wait=60).connect(None) as client:
+        assert client.address == "127.0.0.1:1"

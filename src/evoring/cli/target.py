@@ -109,8 +109,8 @@ class Target:
             time.sleep(RETRY_S)
 
     def _await_launch(self) -> None:
-        """A batch job may still be queued."""
-        deadline = time.monotonic() + (self.wait or 0.0)
+        """A batch job may still be queued. The folder of a fleet never has a peer."""
+        deadline = time.monotonic() + (0.0 if self.fleet() else self.wait or 0.0)
         while self.dir and not self.at and time.monotonic() < deadline and not RingFolder(self.dir).all_whereabouts():
             time.sleep(RETRY_S)
 
