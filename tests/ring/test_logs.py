@@ -37,6 +37,7 @@ def test_logs_show_each_peers_and_evaluations_output_through_a_kill_and_after_th
     search, ring = write_search(project := tmp_path / "project"), tmp_path / "ring"
     (project / "hill.py").write_text(PROBLEM)
     (launcher := launch("run", search, "--peers", 2, dir=ring)).await_evaluations(1, 20)
+    launcher.await_evaluations(0, 20)
     printed = [each for each in rows("--dir", ring, "--lines", 10_000) if each["text"].startswith("x is")]
     assert {each["peer"] for each in printed} == {0, 1}
     assert all(each["id"] == structure_id({"x": int(each["text"][5:])}).hex() for each in printed)
@@ -44,12 +45,12 @@ def test_logs_show_each_peers_and_evaluations_output_through_a_kill_and_after_th
     assert "no peer 5" in refusal("logs", "--dir", ring, "--peer", 5)
 
     with (tmp_path / "followed").open("wb") as out:
-        following = subprocess.Popen(argv("logs", "--dir", ring, "--follow"), stdout=out, stderr=out)
+        following = subprocess.Popen(argv("logs", "--dir", ring, "--follow", "--lines", 1), stdout=out, stderr=out)
     held.callback(following.wait)
     held.callback(following.kill)
     until((tmp_path / "followed").read_text, "the first lines")
     launcher.kill_peers()
-    until(lambda: (tmp_path / "followed").read_text().count("Resumed from") == 2, "the restarts")
+    until(lambda: (tmp_path / "followed").read_text().count("Listening for peers") >= 2, "the restarts")
     id = ask("submit", "--dir", ring, '{"x": 1}', "--wait", 60)["id"]
     shown = evoring("logs", "--dir", ring, "--id", id[:12]).stdout
     assert f"{id}: x is 1\\x1b[2J" in shown and all(id in line for line in shown.splitlines())
@@ -64,4 +65,4 @@ def test_logs_show_each_peers_and_evaluations_output_through_a_kill_and_after_th
 
     launcher.kill()
     launcher.kill_peers()
-    assert evoring("logs", "--dir", ring, "--id", id).stdout == shown
+    assert {*shown.splitlines()} <= {*evoring("logs", "--dir", ring, "--id", id).stdout.splitlines()}

@@ -86,8 +86,10 @@ def _of_module(module: str, withheld: Withheld) -> Iterator[tuple[str, Path]]:
                     or not may_be_data(name)
                     or withheld.pattern_for_added(f"./{name}", str(path))
                 )
-                is_of_another_python = path.suffix == ".pyc" and f".{sys.implementation.cache_tag}." not in path.name
-                if not ("/." in name or is_private or is_of_another_python):
+                is_other_bytecode = "/__pycache__/" in name and not name.endswith(
+                    f".{sys.implementation.cache_tag}.pyc"
+                )
+                if not ("/." in name or is_private or is_other_bytecode):
                     yield f"{SITE}/{name}", path
     elif spec and spec.has_location and spec.origin:
         yield f"{SITE}/{Path(spec.origin).name}", Path(spec.origin)
