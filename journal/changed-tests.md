@@ -641,3 +641,5 @@ The test of small results in `test_shared_link.py` was written before the wide i
 | `test_two_edits_do_not_make_data_the_problems_own` | It covers native code and programs too | That was `test_blind_edits.py` |
 
 These have had no second reader.
+
+`test_a_result_that_was_handed_over_late_is_overdue_by_its_true_age` takes away the extra time that a record has, and now takes away its [grace](repeated-records.md#putting-repeats-off) too. It demands the same. That change has had no second reader.

@@ -59,6 +59,7 @@ def test_a_result_that_was_handed_over_late_is_overdue_by_its_true_age(monkeypat
     monkeypatch.setattr(Outcomes, "on_results", hand_over_late)
     monkeypatch.setattr(Outbox, "post", note_post)
     monkeypatch.setattr(records, "EVALUATIONS", 0)  # a record has longer
+    monkeypatch.setattr(records, "GRACE_S", 0.0)
     watch(calm(3, duration_s=10, settle_s=5), must_pass=False)
     assert overdue and all(overdue)
 
