@@ -1,6 +1,8 @@
 """`evoring logs`, and what a failed evaluation has printed."""
 
 import json
+import os
+import signal
 import subprocess
 
 from evoring.model.candidate import structure_id
@@ -49,7 +51,8 @@ def test_logs_show_each_peers_and_evaluations_output_through_a_kill_and_after_th
     held.callback(following.wait)
     held.callback(following.kill)
     until((tmp_path / "followed").read_text, "the first lines")
-    launcher.kill_peers()
+    for pid in launcher.pids().values():  # the launcher starts them again at once
+        os.kill(pid, signal.SIGKILL)
     until(lambda: (tmp_path / "followed").read_text().count("Listening for peers") >= 2, "the restarts")
     id = ask("submit", "--dir", ring, '{"x": 1}', "--wait", 60)["id"]
     shown = evoring("logs", "--dir", ring, "--id", id[:12]).stdout
