@@ -629,6 +629,8 @@ The test of small results in `test_shared_link.py` was written before the wide i
 | Six of `test_policy.py`, one of `test_orders.py`, two of `test_sharing.py`, and the calm peer of `test_quiet.py` | `wide = false` | They pin the rules of a peer's own islands and its queue, which that setting keeps. `test_wide_island.py` and a new test of `test_quiet.py` cover the default |
 | `test_a_child_that_takes_its_peer_down_is_given_up_...` | `wide = false`, and a twin with the default | It needs a child that is saved before it runs. A wide child is dropped by the crash |
 | `test_no_island_shares_a_random_stream_...` | `wide = false` | It needs every peer to draw its own founders |
+| `test_the_best_of_each_lineage_is_read_...` | Its truth leaves out the reference that `init` scores | That is no result of the run. With fewer lineages it came among the best 16 |
+| `test_the_run_finishes_though_the_hub_of_its_last_contest_...` | It demands the limit of takeovers, where it counted nine kills | A hub that is back can take over with no kill, as one now does |
 | `test_new_islands_reach_running_peers_...` | The second island grows to the population | It is now the local one |
 | `test_a_drained_peer_hands_all_its_rows_over_...` | Each file takes 2.4 s, not 2 | It demands that the hand-over lasts 70 s, and fewer rows had made that 67 |
 

@@ -99,4 +99,4 @@ Evaluations of equal length end together, so 34 peers each pushed before they ha
 Its parents are other peers' results, so saving them with each commit would send them to three successors: 75 KB/s from a peer of one core, at 25 KB. The first version left young wide children out of the saved state.
 That lost finished results, since a restart takes a spooled job for counted if the state does not name it. The checker caught it at once, in a dozen tests. Now the child is always named, and its parents follow if it outlasts one commit.
 
-A child that takes its machine down in its first seconds is therefore dropped, where it used to be tried six times.
+A child that takes its machine down in its first seconds is therefore mostly dropped, where it used to be tried six times and then barred for good. That is worse if it is bred again and again, and is a known issue. Its owner could count the grants of it that lapse.

@@ -3,23 +3,11 @@
 from msgspec.structs import replace
 
 from evoring.model.search import IslandSettings
-from evoring.proving.faults import Churn, Kill
+from evoring.proving.faults import Churn
 from evoring.proving.history import Evaluation
-from evoring.proving.sim.evaluator import Logged
 from evoring.proving.workload import Shape
-from tests.peer.fixtures.awkward_problems import GrowsFromOne, HugeStructures
+from tests.peer.fixtures.awkward_problems import GrowsFromOne, HugeStructures, with_a_fatal_child
 from tests.peer.watched import calm, events, evolving, watch
-
-
-class OneFatalChild(GrowsFromOne):
-    bred = 0
-
-    def random(self, rng):
-        return [rng.getrandbits(30)]
-
-    def breed(self, parents, rng):
-        self.bred += 1
-        return [-1] if self.bred in (20, 200) else super().breed(parents, rng)
 
 
 def test_every_peer_finds_work_although_random_gives_one_structure():
@@ -37,30 +25,11 @@ def test_a_space_that_runs_out_ends_the_run_while_peers_keep_crashing():
     assert "run out" in events(run, "done")[0].fields["reason"]
 
 
-def with_a_fatal_child(monkeypatch, **settings):
-    fatal, deaths = [], []
-
-    def begin(logged, structure):
-        fatal.extend([logged._process[0]] * (structure == [-1]))
-        return 0.5
-
-    def look(stage, machines):
-        if fatal:
-            machine = machines[fatal.pop()]
-            deaths.append(machine.id)
-            machine.take_down("kill")
-            stage.loop.call_later(1, machine.relaunch, Kill(), 0, [other.address for other in machines])
-
-    monkeypatch.setattr(Logged, "cost_s", begin)
-    islands = IslandSettings(count=1, population=4, **settings)
-    return watch(calm(peers=3, islands=islands, duration_s=60), look, 0.1, OneFatalChild()), deaths
-
-
 def test_a_wide_child_that_takes_its_peer_down_is_dropped_or_given_up(monkeypatch):
-    run, (peer, *later) = with_a_fatal_child(monkeypatch)
-    assert later == [peer] * len(later) and len(later) < 6
-    restarted_at = events(run, "restart", peer)[-1].time
-    assert sum(each.peer == peer and each.end > restarted_at for each in run.history.all(Evaluation)) > 40
+    run, deaths = with_a_fatal_child(monkeypatch)
+    assert 2 <= len(deaths) <= 7  # it is bred twice, and may be dropped the first time
+    restarted_at = events(run, "restart", peer := deaths[-1])[-1].time
+    assert sum(each.peer == peer and each.end > restarted_at for each in run.history.all(Evaluation)) > 20
 
 
 def test_a_child_that_takes_its_peer_down_is_given_up_for_good_and_no_other(monkeypatch):

@@ -71,6 +71,7 @@ def test_the_best_of_each_lineage_is_read_with_its_weights_though_it_is_far_belo
             node.breeder.pause()
         await sleep(stage, 5)
         listed = (await machines[0].request("lineages", 16)).candidates
+        del problem.bests[next(iter(problem.bests))]  # the reference of `init`, which is no result of the run
         assert [(each.lineage, each.fitness) for each in listed] == sorted(
             problem.bests.items(), key=lambda each: -each[1]
         )[:16]

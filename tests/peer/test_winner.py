@@ -135,11 +135,12 @@ def test_a_wide_and_slow_ring_ends_with_a_contest_if_its_winner_is_stale_or_one_
 
 @pytest.mark.parametrize("most_kills", [2, 1000])
 def test_the_run_finishes_though_the_hub_of_its_last_contest_is_killed_again_and_again(most_kills):
-    killed = []
+    killed, takeovers = [], {0}
 
     def look(stage, machines):
         for peer, node in evolving(machines).items():
             contest = node.register.run_state.contest
+            takeovers.add(contest.takeovers if contest else 0)
             is_playing = contest and contest.arms and contest.closes >= 0 and contest.nonce == node.ctx.session
             if is_playing and contest == node.register.last_committed.contest and len(killed) < most_kills:
                 killed.append(peer)
@@ -148,7 +149,8 @@ def test_the_run_finishes_though_the_hub_of_its_last_contest_is_killed_again_and
 
     run = watch(noisy(StopRules(evaluations=700), 5, duration_s=120.0), look, every_s=0.1, problem=Gaussian())
     assert min(each.time for each in events(run, "finished")) < run.zero_s + 120
-    assert len(killed) == min(most_kills, hub.MOST_TAKEOVERS + 1)
+    # A hub that is back may take over from its stand-in before that is killed.
+    assert len(killed) == 2 if most_kills == 2 else max(takeovers) == hub.MOST_TAKEOVERS >= len(killed) - 1
     assert bool(last_status(run).winner.repeats) == (most_kills == 2)
 
 

@@ -60,7 +60,7 @@ class WideIsland:
         )
         del entries[SIZE:]
         if trend.best is not None and merit > trend.best:
-            trend.momentum += min(1.0, (merit - trend.best) / trend.loss) if trend.loss else 1.0
+            trend.momentum += min(1.0, (merit - trend.best) / trend.loss) if trend.loss else bool(trend.momentum)
         if trend.best is None or merit > trend.best:
             trend.best = merit
 
