@@ -6,6 +6,7 @@ own. The lower the credit, the better a result must rank to be pushed, so the bu
 
 A push may be lost, and nothing waits for one. Every peer soon gets the ring's listed best anyway, which mends a
 replica after a loss, a restart or a partition. Copies come first (P2, P9): a link that is short of room gets no push.
+The news of a fluke may be lost too, or its finder. So what the listed best fails to reach in time is dropped.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ BURST_S = 2.0
 WAIT_SHARE = 0.05  # of the time between two pushes
 NOISY_LIFE_CHILDREN = 32  # of the whole ring, or as long as pushes need to refill a replica
 YOUNGEST_EVALUATIONS = 4  # the age of a run as it begins
+UNLISTED_S, UNLISTED_EVALUATIONS = 5.0, 6  # together, after which a true record would be listed (P8)
 
 
 class Push(Request[None], frozen=True):
@@ -57,6 +59,7 @@ class Pushes:
         self._credit, self._counted_at = 1.0, now()
         self._is_waiting = False
         self._listed: Record | None = None
+        self._unlisted: dict[float, float] = {}  # since when each merit has been above the listed best
         scatter.subscribe(Push, self._on_push, self._has_room_for)
 
     def begin(self) -> None:
@@ -73,10 +76,23 @@ class Pushes:
         if (listed := self._lookup.best_record) and listed is not self._listed:
             self._listed = listed
             self._islands.hear_of(listed)
+            self._drop_the_unlisted(wide, listed)
         self._pass_time(wide)
         if not self._is_waiting and self._ctx.members.size > 1 and (rank := wide.news()[0]) < self._credit:
             self._is_waiting = True
             self._ctx.spawn(self._push(wide, rank))
+
+    def _drop_the_unlisted(self, wide: WideIsland, listed: Record) -> None:
+        """Only when the listed best has risen, which it cannot on a smaller side."""
+        if self._ctx.run.problem.noisy or wide.trend.best is None:
+            return
+        merits = wide.trend.best, *(each.merit for each in wide.entries)  # the first outlives a restart
+        above = (merit for merit in merits if merit > self._ctx.sign * listed.fitness)
+        self._unlisted = {merit: self._unlisted.get(merit, now()) for merit in above}
+        overdue = now() - UNLISTED_S - UNLISTED_EVALUATIONS * self._evaluation_s()
+        if flukes := {merit for merit, since in self._unlisted.items() if since < overdue}:
+            wide.entries = [each for each in wide.entries if each.merit not in flukes]
+            wide.trend.best = wide.entries[0].merit if wide.entries else None
 
     async def _push(self, wide: WideIsland, rank: float) -> None:
         """Evaluations of equal length end together all over the ring. So the best go first, and silence the rest."""
