@@ -79,4 +79,8 @@ COCO's shares did not fall (`python -m studies.optimize.bbob`, the same instance
 | 40, 1; 2 | 13.2, 21.2 | 13.4, 23.7 |
 | 10, 16; 2 | 29.9, 62.4 | 29.2, 65.1 |
 
+On 8 simulated cores, `f10-10` took 105 s (71 to 186, seven seeds), against 84 s (62 to 194) in 0.5.0.
+
+With a budget of time and evaluations under half a millisecond, CMA-ES gets a fixed fifth of the children. With 3%, a free sharp ridge ended at 8 to 93, against 0.2 to 24 before. A fifth gives it about as many samples a second as it had then. Its gain was not measured on a quiet machine.
+
 The model of the peer hid one bug. An answer that only asked for more scores held a `range`, which cannot be encoded, so real peers lost those scores and took 5 s for a generation. A test now runs CMA-ES on simulated peers and allows no failure.

@@ -34,7 +34,7 @@ CENTRE_MEMBERS, MEMBERS = 8, 96
 DOUBLINGS = 5  # of the generation's size, before it is small again
 PATIENCE = 30  # results for each sample that a generation waits for
 LARGEST_SIZE = 64  # of a first generation. More cores only select harder, as a larger one lets the spread grow
-FREE_S, FREE_SHARE = 0.0005, 0.03  # an evaluation that is worth less earns back little of a sample's cost
+FREE_S, FREE_SHARE = 0.0005, 0.2  # an evaluation that is worth less earns back little of a sample's cost
 _NUMBERS = struct.Struct("<II")
 _ARRAY, _CMA = 0, 1
 
