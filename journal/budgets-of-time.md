@@ -31,6 +31,6 @@ An earlier three runs at `ad4ef260` gave 2,713 to 4,734 a second against 918 to 
 
 **The aim of 10,000 a second is missed.** The model keeps winning on a sphere until it has converged, which takes the first three of the ten seconds. Why the rest is no faster has not been traced on idle cores.
 
-**The ridge got worse.** The likely cause is that a gain counts by the island's spread, so a population that collapses into the valley seems to gain much, while CMA-ES, which would follow the valley, gets stale samples. That is not confirmed. A budget of `evaluations` keeps the model on.
+**The ridge got worse.** The likely cause is that a gain counts by the island's spread, so a population that collapses into the valley seems to gain much, while CMA-ES, which would follow the valley, gets stale samples. That is not confirmed. At that commit CMA-ES also got only 3% of a free function's children; it has had 20% since, and this table was not measured again. But the earlier three runs, before that share existed, ended at 2.1, 24 and 130. A budget of `evaluations` keeps the model on.
 
 A first evaluation waits for three interpreters in turn: the caller's imports, the launcher and the peer. The caller's last import now overlaps the launcher's start. Only a peer that starts beside the launcher would gain much more.
