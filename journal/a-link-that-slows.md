@@ -61,7 +61,7 @@ It is sufficient, and not the least that would do. The two scenarios above pass 
 
 `ages_at_the_stated_limit` in `tests/peer/fixtures/shared_link.py` draws a ring from a seed, and slows its link to exactly the limit at a random moment. Rings have two or three zones, 1 to 16 evaluators a peer, evaluations of 0.1 to 8 s, and weights of 1 KB to 30 MB.
 
-On 40 rings, simulated from seed 132 on, the greatest age was 13 s. It was 10 s without bundles. On 40 more, from seed 1000 on, it was 11 s. With the wide island, 31 from seed 2000 on had at most 12 s.
+On 40 rings, simulated from seed 132 on, the greatest age was 13 s. It was 10 s without bundles. On 40 more, from seed 1000 on, it was 11 s. With the wide island, 40 from seed 2000 on had at most 12 s.
 
 At first the test's link carried each part of a bundle, up to 4 MB, to its end, even if the fetch had yielded. Two rings had 22 and 35 s on that link, and 7 and 10 s once a part was 50 ms of the slow link's time.
 A real link also has bytes in its buffers that cannot be taken back, so this was checked only in the simulator. Datagrams cost nothing on the simulated link, and came to 20 KB/s for four peers in the narrowest case.

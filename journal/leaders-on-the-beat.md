@@ -41,6 +41,27 @@ Now it waits in the outbox, and goes with the beat. At a poll the waiting ones a
   A hub now answers with the last poll's outcome if that is under 2 s old and the polls keep the beat, which left 21 of 5,062.
 - Larger pages for SQLite, again: 8 and 16 KB gave 2.9 and 3.1 points, against 3.0.
 
+## Against 0.5.0
+
+These are points of waste on a separate machine, with the wide island off, three runs of each in turn. They include all other changes up to `571ae88b`, or to `f2b04cbf` in the last three rows; those to the evaluators give about 0.6 point at 50 ms.
+The first two rows are of `studies.speed.versus kestrel-fast` for 24 s. The others are the ring's share of the CPU over 16 s, without clients.
+
+| Case | 0.5.0 | Now | Target |
+|---|---|---|---|
+| 50 ms, 3 peers of 5, calm | 2.17, 2.16, 2.16 | 1.63, 1.90, 1.61 | 1.1, missed |
+| 50 ms, 15 peers of one core, 4 or 5 crashes | 6.75, 7.40, 6.23 | 7.45, 7.43, 6.56 | 2.4, missed |
+| The same, calm | 4.17, 3.91, 2.93 | 3.50, 3.02, 2.92 | |
+| 50 ms, 4 peers of one core | 4.99, 4.39, 3.38 | 3.53, 3.10, 3.05; with the wide island 3.40, 2.98, 2.80 | |
+| 0.8 s, 4 peers of one core | 1.63, 1.17, 0.94 | 1.23, 1.21, 1.01; with it 1.19, 1.11, 1.07 | 0.7, missed |
+
+The host took up to 11% from 0.5.0's first two runs of the last three rows, so only the third pairs compare well. In those the peers' own CPU is no lower than 0.5.0's. So either the release has added as much elsewhere, or the gain above is smaller on a quiet machine. That was not traced.
+
+**Under crashes there is no gain, and it may be worse.** With a crash every 5 s, peers are probably seldom at ease, but that row was not profiled. Leaders could wait for the next whole second there, which leaves only 0.5 s before they are overdue. That was not tried.
+
+**What is left is flat.** At 0.8 s a loop uses 6.4 ms a second: 3.5 on the beat, 2.2 at the poll, and 0.7 in stray wake-ups. No task has over 0.8. At 50 ms, half of the 16 ms is the beat, and a quarter is taking results and breeding.
+
+Simulated on 32 cores with ten seeds, the time to the answer is the same: medians of 74 and 74 s on `nk`, and 95 and 91 s on `ellipsoid`, without the wait and with it.
+
 ## Cost
 
 A leader reaches its owner's island a second later on average, and has three copies of its own that much later. The wide island's pushes do not wait. A leader is called `archived` up to 8 s later, and one that is displaced in that time is not archived.
