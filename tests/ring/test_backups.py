@@ -53,6 +53,26 @@ def test_it_outlasts_the_peers_that_it_reads_and_needs_to_reach_only_one(ring, t
         assert ring.submitted.items() <= weights_in(ring, tmp_path / name).items()
 
 
+def test_a_run_that_is_continued_during_its_backup_is_not_called_finished(tmp_path, new_ring, monkeypatch):
+    """Or an export would leave out the records that wait, and call the other ranks exact."""
+
+    def continue_first(*arguments, fetch=taking._Fetch.__init__):
+        monkeypatch.setattr(taking._Fetch, "__init__", fetch)
+        ring.clients[0].continue_run()
+        fetch(*arguments)
+
+    def finish_in(name):
+        with writing(tmp_path / name, ring.run) as writer:
+            return writer.commit(*taking.from_ring(ring.clients[0], writer, 30, print)).seal.finish
+
+    (ring := new_ring(write_search(tmp_path / "project"), 1)).start()
+    ring.clients[0].stop()
+    ring.await_finish(0)
+    assert finish_in("finished") == 0
+    monkeypatch.setattr(taking._Fetch, "__init__", continue_first)
+    assert finish_in("continued") is None
+
+
 def test_islands_with_a_member_that_died_with_its_peer_give_way_to_their_copy(ring, tmp_path, monkeypatch):
     inventory = taking._Peer.inventory
 

@@ -115,7 +115,7 @@ def _keeping_up(ring: "_Ring") -> Iterator[None]:
 def _in_rounds(
     ring: "_Ring", merge: Merge, writer: Writer, patience_s: float, report: Callable[[str], None]
 ) -> tuple[Seal, list[str]]:
-    deadline, told, was_importing = None, list[str](), False
+    deadline, finish, told, was_importing = None, None, list[str](), False
     listed, heard, histories_read, cut = set[bytes](), set[int](), set[int](), None
     for turn in itertools.count():
         with ExitStack() as held, ThreadPoolExecutor(PEERS_AT_ONCE) as threads:
@@ -139,8 +139,7 @@ def _in_rounds(
             merge.pass_over(heard - (answering := {peer.id for peer in offers}), writer)
             heard |= answering
             seal = merge.seal().with_entries_of(writer.earlier)
-            if not turn:
-                finish = seal.finish
+            finish = seal.finish if not turn or seal.finish == finish else None  # it may be continued meanwhile
             list(threads.map(_Fetch(seal, writer).all_from, offers, offers.values()))
             ring.look(offers)
         if is_cutting:
