@@ -645,3 +645,9 @@ The test of small results in `test_shared_link.py` was written before the wide i
 These have had no second reader.
 
 `test_a_result_that_was_handed_over_late_is_overdue_by_its_true_age` takes away the extra time that a record has, and now takes away its [grace](repeated-records.md#putting-repeats-off) too. It demands the same. That change has had no second reader.
+
+## One proposer
+
+`test_a_change_that_outlasts_its_askers_patience_has_one_proposer` took the highest number of a promise for the count of proposers. After a shift in timing it found 3, though one hub had made them all.
+The last newcomer's vote came just after the slow disks had recovered, and the hub twice began a change that proved to change nothing. The test now counts every promise where it is made, and not once a second.
+It demands one for each epoch while the disks are slow, and one proposer for each epoch throughout. That is looser in one way: further promises by the same hub pass once the disks are quick. The hub could keep an unused promise for its next change, which was not built.

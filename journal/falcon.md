@@ -171,18 +171,18 @@ Simulated with seed 0, once each, by `evoring simulate NAME --peers N --measures
 
 | Measure | Target | `falcon`, 31 peers | `-far`, 31 | `-narrow`, 200 | `-heavy`, before | `-heavy` |
 |---|---|---|---|---|---|---|
-| Goodput, % | 99; heavy 95 | 99.18 | **98.88** | **98.48** | **80.4** | **85.8** |
-| Zone lost: copies restored; retired after the order's time, s | 30; 10 | 3; 2.6 | 5; 4.5 | 3; 2.3 | 8; 4.7 | 8; 4.7 |
-| The others' fall, points; for how long, s | 3; 30 | 0.9; 0 | **3.9**; 5 | **5.9**; 5 | **58; 95** | **7; 95** |
+| Goodput, % | 99; heavy 95 | 99.18 | **98.95** | **98.58** | **80.4** | **85.8** |
+| Zone lost: copies restored; retired after the order's time, s | 30; 10 | 3; 2.6 | 4; 4.5 | 3; 2.3 | 8; 4.7 | 8; 4.7 |
+| The others' fall, points; for how long, s | 3; 30 | 0.9; 0 | 1.6; 5 | 1.0; 5 | **58; 95** | **7; 95** |
 | Wave: leavers that did not hand over | 0 | 0 | 0 | 0 | **6 of 6** | **3** |
-| The others' fall, points | 3 | 0 | 0 | 0.1 | **41** | **26** |
-| `best`, p50 and p99, ms | 20, 300; far 120, 360 | 8, 51 | **127, 482** | 9, 105 | 7, 19 | 7, 19 |
-| `top`, likewise | | 9, 27 | **128**, 317 | 9, 99 | 7, 20 | 7, 20 |
+| The others' fall, points | 3 | 0 | 0 | 0 | **41** | **26** |
+| `best`, p50 and p99, ms | 20, 300; far 120, 360 | 8, 51 | **127, 446** | 9, 108 | 7, 19 | 7, 19 |
+| `top`, likewise | | 9, 27 | **127**, 245 | 9, 104 | 7, 20 | 7, 20 |
 | `best` and `top` answered, % | 99.9 | 100 | 100 | 100 | 100 | 100 |
-| Oldest count; last done to finished, s | 5; 10 | 3.4; 0.2 | 3.3; 1.1 | 2.6; 1.3 | 3.8; 0.2 | **5.9**; 0.2 |
+| Oldest count; last done to finished, s | 5; 10 | 3.4; 0.2 | 3.1; 1.0 | 2.7; 1.3 | 3.8; 0.2 | **5.9**; 0.2 |
 
 - **`falcon-fast` did not end** in 30 minutes on a shared core, so it has no figures.
-- `-far` and `-narrow` ran on `e40f542e`, and `-far` with its full weights. On that commit `falcon` fell by 3.0 points, against 0.5 before the wide island and 0.9 after the later changes to it.
+- The runs are of `ad4ef260`. With the first wide island, on `e40f542e`, the fall after the zone was 3.0, 3.9 and 5.9 points. Before it, that of `falcon` was 0.5. The misses of goodput are not traced.
 - The last column has [the changes to waves and adoption](heavy-waves.md#choosing-the-heirs), and also everything else that landed between the two runs. The choice of heirs alone gave 79.5% and 4 misses.
 
 ## Two earlier changes, reviewed

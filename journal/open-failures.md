@@ -54,7 +54,7 @@ In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md
 
 ### Seeds from 771000000
 
-154 scenarios of the four kinds were run on several commits, while slow peers, large indexes and heavy waves were changed. 42 of them were chosen for having bundles and peers that go. Two fail, and neither loses anything.
+262 scenarios of the four kinds were run on several commits, while slow peers, large indexes and heavy waves were changed. 102 of them were chosen for having bundles and peers that go, and 48 for slow peers or disks. Two fail, and neither loses anything.
 
 | Seed | What |
 |---|---|

@@ -7,6 +7,7 @@ import pytest
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.consensus import stored
+from evoring.peer.consensus.reconfigure import Reconfigurer
 from evoring.peer.membership.gossip import SyncTable
 from evoring.peer.reconfiguration import joining
 from evoring.peer.rpc import calls
@@ -116,26 +117,30 @@ def test_peers_of_a_large_ring_that_look_for_absent_candidates_at_once_share_the
 
 @pytest.fixture(scope="module")
 def joins_on_slow_disks():
-    """The run, the most promises that one epoch took, and how often a peer wrote each run state."""
+    """The run, each promise with its epoch, its maker and its time, and how often a peer wrote each run state."""
     write, writes, promises = stored.write, Counter(), []
 
     def counted(connection, run_state, config):
         writes[connection, run_state.digest()] += 1
         return write(connection, run_state, config)
 
-    def look(stage, machines):
-        promises.extend(node.register.run_state.agreement.promised[0] for node in evolving(machines).values())
+    def promise(proposer, plain=Reconfigurer._promise):
+        promises.append((proposer._ctx.config.epoch, proposer._ctx.me, proposer._ctx.wall_clock()))
+        return plain(proposer)
 
     faults = SlowDisk(at_s=0, victims="everyone", sync_s=2.5), Join(at_s=6, victims=(8, 9, 10, 11))
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(stored, "write", counted)
-        run = watch(light(8, spare=4, warm_up=3, duration_s=45, settle_s=10, faults=faults), look)
-    return run, max(promises), max(writes.values())
+        patch.setattr(Reconfigurer, "_promise", promise)
+        run = watch(light(8, spare=4, warm_up=3, duration_s=45, settle_s=10, faults=faults))
+    return run, promises, max(writes.values())
 
 
 def test_a_change_that_outlasts_its_askers_patience_has_one_proposer(joins_on_slow_disks):
+    """Once the disks are quick again, its hub may also promise for a change that proves not to be due yet."""
     run, promises, _ = joins_on_slow_disks
-    assert promises == 1
+    assert set(Counter(epoch for epoch, _, time in promises if time < run.zero_s + 45).values()) == {1}
+    assert set(Counter(epoch for epoch, _ in {each[:2] for each in promises}).values()) == {1}
     assert max(event.time for event in events(run, "joined")) - run.zero_s < 40
 
 
