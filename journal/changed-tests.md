@@ -651,3 +651,7 @@ These have had no second reader.
 `test_a_change_that_outlasts_its_askers_patience_has_one_proposer` took the highest number of a promise for the count of proposers. After a shift in timing it found 3, though one hub had made them all.
 The last newcomer's vote came just after the slow disks had recovered, and the hub twice began a change that proved to change nothing. The test now counts every promise where it is made, and not once a second.
 It demands one for each epoch while the disks are slow, and one proposer for each epoch throughout. That is looser in one way: further promises by the same hub pass once the disks are quick. The hub could keep an unused promise for its next change, which was not built.
+
+## The moment at which an import ends
+
+`test_nor_if_every_reader_restarts_just_as_the_import_ends` first finds the moment between the end of an import and the verdict on a lost leader. That now lasts 8 ms, and its looks were 10 ms apart. They are now 1 ms apart; the kills and the demands are the same.

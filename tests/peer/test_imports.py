@@ -222,7 +222,7 @@ def test_nor_if_every_reader_restarts_just_as_the_import_ends(monkeypatch, disk)
             ended.append((stage.now(), max(gaps.values())))
 
     monkeypatch.setattr(Part, "read", without_the_third)
-    zero_s = watch(fork(3, 4), look, every_s=0.01, must_pass=False).zero_s
+    zero_s = watch(fork(3, 4), look, every_s=0.001, must_pass=False).zero_s
     (at_s, gap), _ = ended[0], gaps.clear()
     assert gap < third[0]
     kills = (Kill(at_s=at_s - zero_s, for_s=1, victims=(id,), disk="intact" if id else disk) for id in range(3))
