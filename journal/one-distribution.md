@@ -46,6 +46,18 @@ Tuning used a serial model with late results, on the lander, on `policy` of `stu
 - **Attempts.** About one lander seed in four falls into "never fire", where every sample ties; the first real run did. Growing the spread only pushed the mean deeper into it. So an attempt that ties, or has long stopped gaining, gives way to a new one.
 - **Without noise,** the spread halves when a window of results is no better than the last. A sphere of 2,000 numbers then reaches 1e-6 in 135,000 evaluations.
 
+**On real processes the lander's gain is not shown.** Five seeds of each ran in turn for 55 s, on four cores that other work shared. Each made 12,000 to 27,000 episodes.
+
+| | Reached a held-out return of 150 | The last answer's return |
+|---|---|---|
+| `maximize`, by its winner, from the call's start | 1 of 5, at 40 s | 249, 2, 8, 16, -34 |
+| The usual strategy in a process pool, by its mean | 2 of 5, at 28 s, 17 s | 12, 215, -124, -51, 200 |
+
+The cores were evaluating for 91 to 95% of the time, against 19% before. The serial model flatters: it looks at the centre every 2 s and takes the first pass, while a winner changed only five times in a run, and so is up to a third of the run old. We did not trace whether that explains all of the gap.
+Next would be longer runs on a quiet machine, and contests that follow a centre more closely.
+
+With 100,000 weights and a slept 50 ms, 32 evaluators on four shared cores were 74 to 82% busy, and the peer took 134 MB. Much of its work was syncing the bundles of kept samples.
+
 ## The centre and the winner
 
 The centre is better than its samples, but its one draw is seldom among the leaders. So the hub evaluates it now and then, and archives the latest for each contest, against two leaders and the last winner. At first it won, and the contest then gave up, since only a leader could be pinned.
