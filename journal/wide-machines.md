@@ -40,3 +40,21 @@ A result costs the loops about twice as much with twice the peers. The likely ca
 A sibling is an ordinary newcomer, so an old folder with one peer needs no migration. Copies already went by the machine's name. [Votes](votes-by-machine.md) did not.
 
 `run` is unchanged, as it has a peer for each core.
+
+## With all of this release's changes
+
+`studies.speed.cheap`, on an idle machine of 32 cores, with the launcher's own choice of peers and the wide island on. Weights are of 100 bytes. These are three runs of 4 s.
+
+| Case | Peers | Busy, % | Target | Repeats, % |
+|---|---|---|---|---|
+| `192`, of 5 ms | 6 | 79, 77, 78; 73 in one run without the wide island | 70 | 0.03 |
+| `192-50ms` | 3 | 97, 98, 98 | 97 | 0.06–0.08 |
+| `384-50ms` | 6 | 91, 91, 91 | 90 | 0.07–0.09 |
+
+A result of 5 ms costs about 580 µs outside the loops, and 150 µs in them. So those runs use 22 of the 30 cores, and a machine with 8 could not meet that target.
+
+**One peer that is told to take them all** is still short. With 25 KB of weights, `evoring peer --evaluators 192` was 85% and 95% busy in two runs of 10 s, where the target is 90%. With 384 it was 32% busy, with its loop at 87%.
+
+**Repeats.** One peer of 384 once made 13% repeats, on 6 cores and with trial patches. On 30 cores it made 0.02%. A late claim is granted, so a starved loop is the likely cause, but that was not reproduced.
+
+**`minimize` keeps one peer.** With 192 workers of 50 ms, 15,000 evaluations took 11.8 s on one peer, 15.5 s on three and 12.6 s on six, with equal bests. That is one run each, start included. Longer searches and quicker functions were not tried.
