@@ -655,3 +655,7 @@ It demands one for each epoch while the disks are slow, and one proposer for eac
 ## The moment at which an import ends
 
 `test_nor_if_every_reader_restarts_just_as_the_import_ends` first finds the moment between the end of an import and the verdict on a lost leader. That now lasts 8 ms, and its looks were 10 ms apart. They are now 1 ms apart; the kills and the demands are the same.
+
+## CMA-ES without its files
+
+`tests/optimize/test_portfolio.py` lost its two tests of the files that workers shared, a held lock and a torn file, since [those files are gone](one-distribution.md). Its other tests keep their demands, and drive the distribution instead. `tests/peer/test_distribution.py` has the faults that now apply.
