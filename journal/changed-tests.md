@@ -659,3 +659,7 @@ It demands one for each epoch while the disks are slow, and one proposer for eac
 ## CMA-ES without its files
 
 `tests/optimize/test_portfolio.py` lost its two tests of the files that workers shared, a held lock and a torn file, since [those files are gone](one-distribution.md). Its other tests keep their demands, and drive the distribution instead. `tests/peer/test_distribution.py` has the faults that now apply.
+
+## A disk that is full from the start
+
+That test limits each file to 100 bytes. The limit also covers an evaluator's shared memory, which is on no disk, and which grew from 88 bytes to 112. It is now that size, still far below a page of the database, and the test still demands a `disk_error`. This has had no second reader.

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from evoring.evaluate.protocol import SHARED_BYTES
 from evoring.model.search import StopRules
 from tests.host.fixtures.process import OnePeer
 from tests.host.support import is_alive, wait_for
@@ -91,7 +92,7 @@ def test_a_database_of_garbage_is_rebuilt(tmp_path, held):
 
 def test_a_peer_outlasts_a_disk_that_is_full_from_the_start(tmp_path, held):
     one = OnePeer(tmp_path, held)
-    process = one.launch(prefix=["prlimit", "--fsize=100:unlimited"])
+    process = one.launch(prefix=["prlimit", f"--fsize={SHARED_BYTES}:unlimited"])  # it limits shared memory too
     wait_for(lambda: one.ask("peer"))
     for pid in (process.pid, *Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()):
         subprocess.run(["prlimit", "--fsize=unlimited", f"--pid={pid}"], check=True)
