@@ -663,3 +663,5 @@ It demands one for each epoch while the disks are slow, and one proposer for eac
 ## A disk that is full from the start
 
 That test limits each file to 100 bytes. The limit also covers an evaluator's shared memory, which is on no disk, and which grew from 88 bytes to 112. It is now that size, still far below a page of the database, and the test still demands a `disk_error`. This has had no second reader.
+
+`test_entries_that_have_lost_every_copy_are_counted` needs over 5 lost entries. Of its 14 that lose every copy, 10 now came back from the islands, and the count of 4 was right. It submits 100 entries first, where it submitted 60, and demands the same. That change has had no second reader.

@@ -37,13 +37,13 @@ def lose(*faults, at=(45,)):
     """At each time: how many entries are on no peer, and what the survivors say. Later submits outnumber the loss."""
 
     async def script(stage, machines):
-        structures, survivors, seen = poor(300), [machines[id] for id in SURVIVORS], []
-        await submit_all(machines, structures[:60])
+        structures, survivors, seen = poor(340), [machines[id] for id in SURVIVORS], []
+        await submit_all(machines, structures[:100])
         while len(evolving(machines)) == PEERS and stage.now() < 23:
             before = archived(machines)
             await asyncio.sleep(0.1)
         await asyncio.sleep(24 - stage.now())
-        for first in range(60, 300, 40):
+        for first in range(100, 340, 40):
             await submit_all(survivors, structures[first : first + 40])
         for time in at:
             await asyncio.sleep(time - stage.now())
