@@ -61,6 +61,8 @@ In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md
 | 772000008 | **`top` calls too few ranks exact in a calm ring.** The run is noisy, each peer has 16 evaluators, and results outrun the floor. One peer's leaders had waited 1.55 s for their copies, just over the limit. The code before those changes fails too, if the jitter is changed by 1% |
 | 774000044, with `--elastic`, 4 to 14 peers | **A drain does not end.** Every disk is damaged twice. The leaver has acknowledged entries whose weights no peer can read, and waits since they may only be away. On `6fd57fa5`, before those changes, it passed once and failed once. So this seed does not replay exactly, which is not traced |
 
+Two more were met while other parts were changed, and failed before those changes too. Neither is traced. In `few-exact-ranks` (931007012, with zones), `top` calls one rank exact in a calm ring. In `never-done-after-recover` (1210001031, elastic with zones), peer 9 never reports done.
+
 ### Seeds from 860000000
 
 Of 5,587 more, 13 failed. The checker finds no lost archived result in them.

@@ -68,7 +68,8 @@ A mean is too slow for a zone that vanishes: a third of the claims then hang for
 ### Forgetting
 
 An earlier prototype let entries expire after 128 children, but for the best. Without expiry the model took 164 s on `route` against 193, 939 against 1,118 on a long `maxsat`, and 295 against 249 on a long `nk`.
-That is a tie, and a replica without expiry merges in any order, so nothing expires. A record that fails its repeat is taken off every replica by the news of that. A timer for bests that were never listed did the same job, and was removed (`Breed from an island that spans the ring`, c6528271).
+That is a tie, and a replica without expiry merges in any order, so nothing expires. A record that fails its repeat is taken off every replica by the news of that. A timer for bests that were never listed seemed to do the same job, and was removed.
+That was wrong: on real peers, one that was cut off missed the news, bred from the fluke for good, and never gained momentum again. So what stays above the listed best is dropped after all.
 That news is sent once, though. On real peers, one that was cut off for 4 s bred from a fluke for 46 s more, until it was restarted, and the fluke's score stayed in its saved trend, so that no gain counted. The same befalls every peer if the finder dies. So each time the listed best rises, a peer also drops what has stayed above it for longer than a true record could.
 
 With noise it is no tie. These are the real peers on 64 simulated cores, with the winner's true loss, and one to three seeds each.
