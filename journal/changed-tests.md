@@ -665,3 +665,37 @@ It demands one for each epoch while the disks are slow, and one proposer for eac
 That test limits each file to 100 bytes. The limit also covers an evaluator's shared memory, which is on no disk, and which grew from 88 bytes to 112. It is now that size, still far below a page of the database, and the test still demands a `disk_error`. This has had no second reader.
 
 `test_entries_that_have_lost_every_copy_are_counted` needs over 5 lost entries. Of its 14 that lose every copy, 10 now came back from the islands, and the count of 4 was right. It submits 100 entries first, where it submitted 60, and demands the same. That change has had no second reader.
+
+## The second reading of the growth of 0.6.0
+
+A model that had made none of them read the changes to existing tests and checkers from `6fd57fa5` to `286334ab`, which include all those above from "Runs of 0.4.0" on. It read the diffs, and did not run the old tests on the new code.
+None hides a loss or a wrong answer, as far as it can tell. The known issues of late repair, narrow links, the heavy wave, the news behind a cut and the retired peer's record moved with their set-ups and limits, but for the bundle's syncs, whose replacement is stricter.
+
+These are looser. Those marked * had no entry here.
+
+| Test or checker | What it no longer demands | Verdict |
+|---|---|---|
+| The checker of members* | That an observer votes, or counts in the majority that retires or finishes | It follows the new rule, by a formula of its own |
+| The plateau of `test_wide_island.py`* | A share under 0.01, and under 5% of all pushes in the last 20 s of 120. Now 0.05, and 15% in the last 40 s | Too weak for "the pushes stop". They nearly do: 9% fall in the last 200 s of 300 |
+| The fatal wide child* | Under 6 deaths, all of one peer, and 40 evaluations after them. Now 7, of any peer, and 20 | It gave way to a bug, which is a known issue |
+| `tests/ring/test_distribution.py`* | That the exported network is better than a random one | It now tests only that the distribution survives, and that the winner's score is true |
+| `tests/ring/test_logs.py`* | Two reports of a resume, and the same lines after the stop | Slightly looser: two starts, and at least those lines |
+| `test_quiet.py` | With the default, 1.5 messages about claims for each evaluation, and 8 a second in all. Now 3, and no total | The wide island's real cost |
+| Random streams, in `tests/ring/test_evaluations.py` | Anything of the default, since it turns the wide island off | Narrower |
+| The steady throughput | A steady figure while records are repeated | Narrower. The meter was right |
+| Children without results, in `test_portfolio.py`* | That generations go on when no result comes. Half are now lost | Looser |
+| `test_private_folder_runs.py`* | That `peer` and `init` spare the files | Two commands fewer, and stricter about the rest |
+| One proposer; the hub of the last contest | As their entries say | Sound |
+
+Three changes to the checker are stricter: the excuse of a lost finder's disk is bounded, a change of votes no longer excuses a swamped disk, and `SPARE_S`, from 1 s to 2 s, excuses fewer late records.
+
+The guarantees are weaker in five places.
+
+- **P9's fourth exception is far wider.** It used to need only the results under way to cross in 15 s, which the ring did not keep. For four evaluators of one second and 25 KB, that was 0.05 Mbit/s, and is now 1.
+- **A smaller side is one with fewer votes, and observers have none.** So two one-peer machines can retire a third machine's ten peers, and finish. Still only one side can.
+- **P8 excuses a peer that is passed over,** although it is connected, and calls no more than 2,000 ranks exact while a peer catches up.
+- **The news of an acknowledgement** need not reach a peer that is cut off from all who know it. No design could do that.
+- **A file that is ignored later** can be sent by a machine that has not heard of that. Likewise.
+
+The reader found no hole in counting a planned restart as a pause. The successor has all that was synced, and only synced votes count. Nobody registers its new incarnation, but any later start from another disk takes a higher count, and so outranks it.
+The argument rests on the handover never being replayed with a snapshot of the very disk that it names, and `up` keeps it in memory for one start.
