@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import statistics
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Annotated
 
 import cyclopts
@@ -17,6 +18,7 @@ from studies.answer import central, live, ring  # noqa: E402
 from studies.answer.functions import FUNCTIONS  # noqa: E402
 from studies.answer.problems import PROBLEMS  # noqa: E402
 from studies.answer.race import Conditions, Outcome, Over, Race  # noqa: E402
+from studies.answer.rivals import timing  # noqa: E402
 
 METHODS: dict[str, Callable[..., None]] = {
     "evoring": ring.simulated,
@@ -24,15 +26,21 @@ METHODS: dict[str, Callable[..., None]] = {
     "steady": central.steady,
     "aging": central.aging,
     "islands": central.islands,
+    "pygmo": partial(timing.run, "pygmo"),
+    "propulate": partial(timing.run, "propulate"),
 }
 _cut_short: list[Over] = []  # a simulation that was cut short cannot be collected, so each run has its own process
+
+
+def value(text: str) -> object:
+    return text if text.isidentifier() else json.loads(text)
 
 
 def run(problem: str, method: str, cores: int, seed: int, conditions: Conditions) -> Outcome:
     name, _, settings = method.partition(":")
     race = Race((PROBLEMS | FUNCTIONS)[problem](), conditions, cores, seed)
     try:
-        METHODS[name](race, **{k: json.loads(v) for k, v in (each.split("=") for each in settings.split(",") if each)})
+        METHODS[name](race, **{k: value(v) for k, v in (each.split("=") for each in settings.split(",") if each)})
     except Over as over:
         _cut_short.append(over)
     return race.outcome
@@ -66,7 +74,7 @@ def main(
         every_seed = range(first_seed, first_seed + seeds)
         runs = [[pool.apply_async(run, (*case, seed, conditions)) for seed in every_seed] for case in cases]
         for (problem, method, count), some in zip(cases, runs, strict=True):
-            print(f"{problem:10}{method:16}{count:5} cores", summary([each.get() for each in some]), flush=True)
+            print(f"{problem:9} {method:16}{count:5} cores", summary([each.get() for each in some]), flush=True)
 
 
 if __name__ == "__main__":

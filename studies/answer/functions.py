@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from evoring import Array, Candidate, FunctionProblem, Result, Structure
 from evoring.model.candidate import structure_id
 from evoring.model.search import ProblemSettings
+from studies.answer.problems import Ellipsoid
 
 Vector = NDArray[np.float64]
 
@@ -35,6 +36,18 @@ class Bbob(Function):
 
     def loss(self, x: Vector) -> float:
         return float(self._inner(x) - self._inner.optimum.y)
+
+
+class EllipsoidArray(Function):
+    """`ellipsoid` without its `breed`, to set beside other tools' own operators."""
+
+    target, space = Ellipsoid.target, Array(30, -5, 5)
+
+    def __init__(self) -> None:
+        self._inner = Ellipsoid()
+
+    def loss(self, x: Vector) -> float:
+        return self._inner.loss(x.tolist())
 
 
 class Policy(Function):
@@ -79,6 +92,7 @@ class Searched(FunctionProblem):
 
 FUNCTIONS: dict[str, Callable[[], Any]] = {
     "policy": Policy,
+    "ellipsoid-array": EllipsoidArray,
     "f10-10": lambda: Bbob(10, 10, 1e-3),  # rotated ellipsoid
     "f10-40": lambda: Bbob(10, 40, 1e3),
     "f15-40": lambda: Bbob(15, 40, 250),  # rotated Rastrigin

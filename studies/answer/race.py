@@ -36,6 +36,10 @@ class Conditions:
     """A run that takes longer has missed."""
     islands: str = "{}"
     """JSON that changes evoring's settings."""
+    pygmo: str | None = None
+    """A virtual environment with pygmo, for the method of that name."""
+    propulate: str | None = None
+    """A virtual environment with Propulate and MPICH, for the method of that name."""
 
 
 @dataclass
