@@ -24,7 +24,7 @@ def run(tool: str, race: Race, **settings: Any) -> None:
         raise ValueError(f"the operators of {tool} are one of {', '.join(OPERATORS[tool])}")
     if operators != "breed" and name != "ellipsoid":
         raise ValueError("a tool's own operators apply to ellipsoid alone")
-    with tempfile.TemporaryDirectory() as home:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:  # a dying process may still write there
         (log := Path(home, "log")).touch()
         trial = Trial(tool, name, race.cores, race.seed, race.conditions.cost_s, str(log), settings)
         variables = {VARIABLE: json.dumps(asdict(trial)), "PYTHONPATH": str(Path(__file__).parents[3]), "TMPDIR": home}
