@@ -102,6 +102,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Memory over weeks](memory-over-weeks.md) | What grows in a peer, and where it stops |
 | | [Runs at full size](six-hundred.md) | Every full-size run, and what differed |
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
+| | [Against pygmo and Propulate](against-other-tools.md) | Time to the answer on real processes, and a check of the simulator |
 | | [Earlier figures](earlier-figures.md) | The tables for 512 cores, and for growing and shrinking |
 | | [The figures before 0.4.0](figures-before-0.4.0.md) | The tables for 152 cores, Ray, many readers and long runs |
 | | [0.4.0 against 0.3.0 and Ray](release-against-ray.md) | Every timed run, and what got slower |
