@@ -53,3 +53,8 @@ On cores that other work filled too, the starved peer once took 16 s to set its 
 - A search for an id that its holders lack still asks the slow peer, and waits up to 0.7 s for it. So does a submit in a ring of over 32, whose searches share one poll.
 - A link that carries its own peer's copies but not the others' has the flag go on and off, every 20 to 25 s.
 - A peer that is slow by less than the thresholds, or one of over a quarter, is still waited for.
+
+## On a core that all share
+
+With 48 peers on one slow core, the busiest were four times as late as the median, and up to 12 passed themselves over. Their work then fell on peers that had no time either, and the run never finished on three seeds of three.
+A peer whose own core is full now answers that nobody is slow beside it, and the asker then rests. No peer is passed over in that scenario, and two of the three runs finish, though late.

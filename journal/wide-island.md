@@ -102,3 +102,44 @@ Its parents are other peers' results, so saving them with each commit would send
 That lost finished results, since a restart takes a spooled job for counted if the state does not name it. The checker caught it at once, in a dozen tests. Now the child is always named, and its parents follow if it outlasts one commit.
 
 A child that takes its machine down in its first seconds is therefore mostly dropped, where it used to be tried six times and then barred for good. That is worse if it is bred again and again, and is a known issue. Its owner could count the grants of it that lapse.
+
+## Results
+
+Real peers in the simulator, at `9ea31f20`, with seeds 2001 to 2006. [Performance](../docs/performance.md#time-to-the-answer) has the medians.
+
+| Seconds | 8 cores | 64 | 600 |
+|---|---|---|---|
+| `nk` | 142 146 147 153 154 171 | 49 51 55 55 56 56 | 23 24 25 28 28 28 |
+| `ellipsoid` | 144 182 267 292 307 352 | 55 57 59 62 82 83 | 13 16 21 22 25 25 |
+| `maxsat` | 231 281 285 313 333 456 | 38 50 57 58 58 86 | 22 23 24 25 25 27 |
+| `route` | 593 665 690 807 919 923 | 126 127 146 156 159 199 | 50 52 53 54 55 56 |
+| `colouring` | 375 385 390 405 427 444 | 94 98 103 105 110 115 | 41 44 44 45; two ran out of real time |
+| `flowshop` | 389 548 576 613 781 2,171 | 60 76 76 147 160 225 | 24 28 29 36 40, and over 75 |
+| `cluster` | 294 332 454 499 659 783 | 77 99 108 115 156 169 | 38 41 48 48 52 56 |
+| `nk`, with 25 KB inherited | | | 33 40 |
+
+Pushes took up to 31 KB/s. With 25 KB at 600 cores they took 44 and 46, which is over the budget of 40. The idle share at 600 cores is not traced; these runs are so short that their first second is 4% of them.
+
+These are `nk` on 64 cores unless it says otherwise, as medians of three seeds, on an earlier commit.
+
+| Case | With the wide island | Without |
+|---|---|---|
+| 25 KB inherited | 66 s; 1,900 KB/s a peer beside the pushes | 243 s; 1,420 KB/s |
+| Peers of one core | 58 s | Not run |
+| Evaluations of 50 ms | 5 s, with cores 84% busy | 47 s, 98% |
+| 2 ms, on 8 cores | 3 s | 4 s |
+| Three zones 60 ms apart, 72 cores | 63 s | 236 s |
+| 40% cut off for 30 s | 66 s | 233 s |
+
+### Deceptive problems
+
+| 64 cores, seeds 101 to 121, ended at 1,200 s | 0.5.0 | The first version |
+|---|---|---|
+| `formula`: the median; misses | 202 s; 3 | 446 s; 5 |
+| Traps | 830 s; 8 | Over 1,200 s; 11 |
+
+The aim was at most 1.25 and 1.5 times 0.5.0's, and this sample misses it. But single runs range from 56 s to over 1,200, so a median of 21 is good only to about 30%. The model, on 128 to 192 seeds, has the wide island at about 1.1 times on `formula` and 0.9 on traps.
+A third of the runs on traps end within 130 s, where 0.5.0 never did. The others lose the first 200 s, in which the other islands get no children.
+A cap on the momentum, faster fading, more founders for the local islands, fewer draws and other shares of open groups each changed the model's figures by less than their error.
+
+Not measured: the pitch search, a plateau of hours, and 4,096 cores.

@@ -36,9 +36,9 @@ class Slowness:
         self._gossip = gossip
         self._late_since = math.inf
         self._answers: deque[tuple[float, float]] = deque(maxlen=2 * ANSWERS)  # the round trip, and the other's delay
-        self._well_looks = 0
-        self._last_late_at = self._shared_until = -math.inf
-        ctx.rpc.serve(AskDelay, lambda *_: max(self._delays_s(ctx.health.round_trips_s).values()))
+        self._well_looks = self._asking = 0
+        self._last_late_at = self._shared_until = self._asks_again_at = -math.inf
+        ctx.rpc.serve(AskDelay, self._on_ask)
 
     def look(self) -> None:
         """Call after each measurement of the loop's lag."""
@@ -54,13 +54,23 @@ class Slowness:
             self._late_since = min(self._late_since, now())
             if now() - self._late_since >= LASTS_S and (cause := self._cause()):
                 self._declare(cause)
-            for peer in members.others(max(1, ANSWERS - len(self._answers))):
+            may_ask = 2 * ANSWERS - self._asking if now() > self._asks_again_at else 0
+            for peer in members.others(min(max(1, ANSWERS - len(self._answers)), may_ask)):
+                self._asking += 1
                 ctx.rpc.ask(peer, AskDelay(), ASK_S, functools.partial(self._note_answer, now()))
         if self._well_looks >= WELL_LOOKS or members.mine.is_slow:
             self._late_since = math.inf
             self._answers.clear()
 
+    def _on_ask(self, request: AskDelay, sender: int) -> float:
+        """A peer whose own core is full has no time for another's work, so nobody is slow beside it."""
+        health = self._ctx.health
+        return math.inf if health.is_crowded else max(self._delays_s(health.round_trips_s).values())
+
     def _note_answer(self, asked_at: float, delay_s: float | None) -> None:
+        self._asking -= 1
+        if delay_s == math.inf:  # asking would add to the load
+            self._asks_again_at = now() + LASTS_S
         if delay_s is not None and asked_at >= self._late_since:
             self._answers.append((now() - asked_at, delay_s))
 
