@@ -113,7 +113,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The checks on real processes before 0.5.0](outside-check-of-0.5.0.md) | 124 scenarios and the records of clients, with each failure |
 | | [Clients' records before 0.4.0](client-records-of-0.4.0.md) | Each promise, judged from what clients saw while zones failed |
 | | [Clients' records before 0.6.0](client-records-of-0.6.0.md) | Repeats, winners and losses under faults, and two ways in which a fluke became the best |
-| | [Clients' records beside the wide island](outside-check-of-growth.md) | 18 records with flukes, slow peers, observers and planned restarts, and the two bugs that they found |
+| | [Clients' records beside the wide island](outside-check-of-growth.md) | 21 records with flukes, slow peers, observers and planned restarts, and the two bugs that they found |
 | | [Open failures](open-failures.md) | What 30,000 random scenarios found, and what is not fixed |
 | | [What the fixes cost](cost-of-the-fixes.md) | Nothing that shows at 50 ms an evaluation |
 | | [The known faults of 0.4.0](known-faults.md) | What became of each, and where the documents disagree |

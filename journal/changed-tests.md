@@ -703,3 +703,4 @@ The argument rests on the handover never being replayed with a snapshot of the v
 All five cases of `test_edits_without_inotify.py` once failed in the same second of a whole run, on a machine that others were using. Each was held for the right file and had no score, but a new worker said so as it loaded. What replaced the workers was not found, and load does not do it. The tests now accept that form of the message. That change has had no second reader.
 
 The expected failure on a full core now also accepts a late or missing finish, and live peers that are shown as down. All three seeds show the first since the growth of 0.6.0, so that known issue has become worse. Peers that [passed themselves over](slow-machines.md#on-a-core-that-all-share) were one cause. The rest is not traced; it happens without the wide island too.
+The second reader of the growth agrees that this is looser, and that it records a regression: that test can no longer tell a ring that finishes on a full core from one that never does.

@@ -30,16 +30,17 @@ To see that the judge can fail, 36 falsehoods were planted in a record, and it c
 | `d2db3162`, `caf7618e`, `f5bf5ab5` | 6 | 14 peers; two objectives and niches; observers; noise; quick and slow evaluations | None |
 | `286334ab` | 3 | Zones; observers; weights of 3 MB | None |
 | `33d689fe`, with the same code | 3 | 12 peers under all kinds of fault; 6,000 leaders; two objectives and niches | None, but for the last false alarm below |
+| `6c25258e`, after a last change to passing over | 3 | Zones; observers; weights of 3 MB | None |
 
-That is 105,003 requests, 102,052 evaluations, 463 faults and 128 flukes. The last two rows have 37,598 requests and 186 faults.
+That is 120,884 requests, 110,651 evaluations, 531 faults and 163 flukes. The last row has 15,881 requests and 68 faults.
 
-Of 44 stops of every peer, 38 set the search back by nothing, and five by 2 to 12 s. The other is the false alarm. In a run that was not being stopped, the first evaluation began 1 to 7 s after the first launch.
+Of 52 stops of every peer, 44 set the search back by nothing, and seven by 2 to 12 s. The other is the false alarm. In the first 18 records, unless the run was being stopped, the first evaluation began 1 to 7 s after the first launch.
 
 ## What it found
 
 **A backup could call ranks exact that lacked a result of its own history.** It began while the run was finished, and an operator continued the run before it ended. It kept the finish that it had seen first, and a finished run has given up the records that wait for a repeat. So its export left one out, with no warning. 0.5.0 has the same code. A backup is now of a finished run only if every round sees the same finish ([test](../tests/ring/test_backups.py)).
 
-**A peer that missed the news of a fluke bred from it until its restart,** for 46 s in one record. [It now drops it](wide-island.md#forgetting), at a later rise of the listed best ([test](../tests/peer/test_unheard_flukes.py)). With pauses of the run in between, that has still taken half a minute.
+**A peer that missed the news of a fluke bred from it until its restart,** for 46 s in one record. [It now drops it](wide-island.md#forgetting), at a later rise of the listed best ([test](../tests/peer/test_unheard_flukes.py)). Amid other faults, a fluke was still a parent for up to 33 s. With weights of 3 MB, and so without a wide island, one was a parent for 81 s, which was not traced.
 
 ## False alarms
 
