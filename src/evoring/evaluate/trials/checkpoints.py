@@ -24,6 +24,7 @@ from evoring.model.syncing import sync
 
 ENDED_KEPT_S = 600.0  # if its peer went down before it could remove the folder
 UNUSED_KEPT_S = 7 * 24 * 3600.0
+CHECK = ".check-"  # in the name of a repeat's folder
 _STATE = struct.Struct("<d?")
 
 
@@ -138,7 +139,8 @@ def sweep(root: Path, is_finished: bool) -> int:
         remove_tree(folder)
     folders = list(root.glob("[0-9a-f]*"))
     for folder in folders:
-        remove(folder, 0.0 if is_finished else ENDED_KEPT_S, UNUSED_KEPT_S)
+        is_needless = is_finished and CHECK in folder.name  # a training may go on after `continue`, but no repeat
+        remove(folder, 0.0 if is_finished else ENDED_KEPT_S, 0.0 if is_needless else UNUSED_KEPT_S)
     return len(folders)
 
 

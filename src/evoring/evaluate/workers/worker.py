@@ -33,6 +33,7 @@ from evoring.evaluate.protocol import (
     URGENT,
 )
 from evoring.evaluate.trial import Interrupted, Trials
+from evoring.evaluate.trials.checkpoints import CHECK
 from evoring.evaluate.watch.inputs import Fingerprints, Inputs
 from evoring.evaluate.watch.scratch import NoisyScratch, Scratch
 from evoring.evaluate.watch.working_folder import Kind, Verdict
@@ -427,7 +428,7 @@ class Worker:
         os.environ[protocol.CHECKING] = "1"
         self._channel.words[RUNNING_JOB] = CHECK_JOB
         peer = os.environ.get("EVORING_PEER", "-1").replace("-1", os.uname().nodename)
-        self._trials.begin(claimed.id, None, f".check-{peer}-{self._inputs.code}")  # no other's checkpoints will do
+        self._trials.begin(claimed.id, None, f"{CHECK}{peer}-{self._inputs.code}")  # no other's checkpoints will do
         try:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code
