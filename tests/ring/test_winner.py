@@ -50,6 +50,9 @@ class Caching(Noisy):
         return self.scores.setdefault(structure["x"], super().evaluate(structure, parents))
 
 class Rescoring(Inheriting):
+    def random(self, rng):
+        return {"x": rng.uniform(-1, 0)}  # far from the best, so that a child wins
+
     def rescore(self, candidate):
         return evoring.Result(Noisy.evaluate(self, {"x": float(candidate.weights)}, ()).fitness)
 """
