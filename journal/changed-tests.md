@@ -705,4 +705,4 @@ All five cases of `test_edits_without_inotify.py` once failed in the same second
 The expected failure on a full core now also accepts a late or missing finish, and live peers that are shown as down. All three seeds show the first since the growth of 0.6.0, so that known issue has become worse. Peers that [passed themselves over](slow-machines.md#on-a-core-that-all-share) were one cause. The rest is not traced; it happens without the wide island too.
 The second reader of the growth agrees that this is looser, and that it records a regression: that test can no longer tell a ring that finishes on a full core from one that never does.
 
-`test_large_inherited_weights_are_repeated_by_rescore` demands that the winner is a child. A founder near the optimum once won, rightly and with an honest mean. Its founders now lie far from the optimum. That change has had no second reader.
+`test_large_inherited_weights_are_repeated_by_rescore` demands that the winner is a child. A founder near the optimum once won, rightly and with an honest mean. Its founders now score far below any child. That change has had no second reader.

@@ -138,8 +138,16 @@ These are `nk` on 64 cores unless it says otherwise, as medians of three seeds, 
 | `formula`: the median; misses | 202 s; 3 | 446 s; 5 |
 | Traps | 830 s; 8 | Over 1,200 s; 11 |
 
-The aim was at most 1.25 and 1.5 times 0.5.0's, and this sample misses it. But single runs range from 56 s to over 1,200, so a median of 21 is good only to about 30%. The model, on 128 to 192 seeds, has the wide island at about 1.1 times on `formula` and 0.9 on traps.
-A third of the runs on traps end within 130 s, where 0.5.0 never did. The others lose the first 200 s, in which the other islands get no children.
+Single runs range from 22 s to over 1,200, so a median of 21 is good only to about 30%. A larger sample of fresh seeds ran on `10e0cb96`, in turn with 0.5.0.
+
+| 64 cores, seeds from 3001 | 0.5.0 | Now | Aim |
+|---|---|---|---|
+| `formula`, 54 seeds, ended at 800 s: the median; misses | 249 s; 12 | 240 s; 13 | At most 1.25 times |
+| Traps, 42 seeds, ended at 1,200 s | 648 s; 16 | **Over 1,200 s; 22** | At most 1.5 times |
+
+So `formula` is level, and traps miss the aim. The model had the wide island at 0.9 times on traps, and was wrong. Neither has been run again at 8 or 600 cores.
+A sixth of the runs on traps end within 100 s, where 0.5.0 never did. But 0.5.0 solves 18 of 42 between 300 and 600 s, and the wide island 3. That is more than the first 200 s can explain, in which the other islands get no children.
+The next guess to test is founders: 0.5.0's queue began each open island with about 45 random structures, and a local island gets about 8.
 A cap on the momentum, faster fading, more founders for the local islands, fewer draws and other shares of open groups each changed the model's figures by less than their error.
 
 Not measured: the pitch search, a plateau of hours, and 4,096 cores.

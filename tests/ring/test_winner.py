@@ -50,8 +50,9 @@ class Caching(Noisy):
         return self.scores.setdefault(structure["x"], super().evaluate(structure, parents))
 
 class Rescoring(Inheriting):
-    def random(self, rng):
-        return {"x": rng.uniform(-1, 0)}  # far from the best, so that a child wins
+    def evaluate(self, structure, parents):
+        inherited = float(parents[0].weights) / 4 if "from" in structure and parents else 12  # so that a child wins
+        return Noisy.evaluate(self, {"x": structure["x"] + inherited}, ())
 
     def rescore(self, candidate):
         return evoring.Result(Noisy.evaluate(self, {"x": float(candidate.weights)}, ()).fitness)
