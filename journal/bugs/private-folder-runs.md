@@ -18,6 +18,9 @@ A plain isolated copy would not do, for two reasons, which had made isolation lo
 
 It is one file of 170 lines, and replaces 370. It is far less than the 1,000 lines of 0.4.0, since it leaves alone the files that calls add. Those stayed under 0.5.0 too, and an evaluation that reads an earlier one's scratch file still fails.
 
+**Private files** were links at first, like ignored ones. But 0.4.0 had copied them, so `try` or a fork filled in the user's own template if its mode was 0600, and every later score was wrong. A model that had not written this found that with the real 0.4.0.
+They are now copied as the run file pins them, and put back like the snapshot's. One that has been edited is left out, so a look for it holds the run. Only credentials stay links.
+
 **What it can still touch** is what 0.4.0 let it touch: outputs, a file that it writes in place through a link, anything by its full path, and the contents of a folder that is linked whole. Those are neighbours, and ignored folders that are hidden or have over 5,000 entries.
 
 **The design that lost: a trial and a guard.** It is whole in "List a shift that was missed once" (6fd57fa5). The problem was first run in a throwaway mirror of the project, on up to 20 structures, and refused if it changed or removed a file there.

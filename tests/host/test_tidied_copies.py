@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from evoring.evaluate.isolation import tidying
+from evoring.evaluate.project.contents import private_digest
 from evoring.evaluate.project.plan import Plan
 from evoring.evaluate.watch.inotify import Watch
 from evoring.model.search import ProblemSettings
@@ -81,3 +82,23 @@ def test_nothing_is_set_aside_through_a_link_of_the_problems(tidier, tmp_path):
     Path("parts/wing.txt").write_text("bent")
     tidier.tidy()
     assert (tmp_path / "project/parts/wing.txt").read_text() == "wing"
+
+
+def test_a_private_file_is_copied_as_it_was_pinned_and_a_credential_is_linked(tmp_path):
+    (folder := tmp_path / "project/.settings").mkdir(parents=True)
+    for name in ("deck.txt", "edited.txt", "secrets.toml"):
+        (folder / name).write_text("mine")
+    pinned = dict.fromkeys((".settings/deck.txt", ".settings/edited.txt"), private_digest(str(folder / "deck.txt")))
+    (folder / "edited.txt").write_text("other")
+    paths = (bytes(tmp_path / name) for name in ("project", "store", "."))
+    plan = Plan("", {}, *paths, left_out=(".settings",), private=pinned)
+    tidier = tidying.Tidier(ProblemSettings(directory=str(folder.parent)), plan, tmp_path / ".evoring-work-0")
+    (copy := Path(tidier.path, ".settings/deck.txt")).write_text("filled in")
+    assert (folder / "deck.txt").read_text() == "mine"
+    (folder / "deck.txt").write_text("edited later")
+    tidier.tidy()
+    tidier.close()
+    assert {each.name: each.read_text() for each in copy.parent.iterdir()} == {
+        "deck.txt": "mine",
+        "secrets.toml": "mine",
+    }

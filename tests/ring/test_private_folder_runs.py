@@ -87,6 +87,19 @@ def test_no_command_lets_such_a_run_change_or_remove_a_file(tmp_path, release, m
     assert scores_are_right(*RING) and scores_are_right("--dir", tmp_path / "restored")
 
 
+def test_a_private_template_is_no_link_in_a_fork(tmp_path, release, monkeypatch):
+    begun(project := tmp_path / "work/project", release(OLD), HARMFUL)
+    monkeypatch.chdir(project)
+    (deck := project / "deck.txt").chmod(0o600)
+    fork = "--dir", tmp_path / "fork"
+    evoring("run", "search.toml", "--from", "runs/default", *fork)
+    evoring("continue", *fork, "--evaluations", 40)
+    assert deck.read_text() == "x = X" and scores_are_right(*fork)
+
+    deck.write_text("x = 1X")
+    assert "deck.txt, which is private" in evoring("continue", *fork, "--evaluations", 60, code=2).stderr
+
+
 def test_one_that_the_next_release_has_continued_spares_a_new_file(tmp_path, release, monkeypatch):
     begun(project := tmp_path / "project", release(OLD), CLEARING)
     monkeypatch.chdir(project)

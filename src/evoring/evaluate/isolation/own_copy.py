@@ -19,6 +19,7 @@ from evoring.evaluate.isolation.lacking import LackingFiles
 from evoring.evaluate.isolation.stale import StaleOutputs
 from evoring.evaluate.isolation.tidying import Tidier
 from evoring.evaluate.project.plan import Plan
+from evoring.evaluate.project.privacy import lack_in_words
 from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.audit import Unwatched, Use
 from evoring.evaluate.watch.ledger import Ledger
@@ -122,6 +123,8 @@ class OwnCopy(WorkingFolder):
             self._rewritten = {path for path, before in self._before_load.items() if _is_rewritten(path, before)}
         if self._held_for:
             return Verdict(True, HELD + self._held_for)
+        if self._tidier and lacking in self._plan.private:
+            return Verdict(True, HELD + lack_in_words([_printable(lacking)]))
         if lacking:
             return Verdict(True, HELD + _LEFT_OUT.format(_printable(lacking)))
         return Verdict(True, STALE.format(_printable(stale)), is_a_failure=True) if stale else None

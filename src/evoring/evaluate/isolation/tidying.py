@@ -19,7 +19,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from evoring.evaluate.project.contents import file_digest, prefix_digest, walk
+from evoring.evaluate.project.contents import file_digest, prefix_digest, private_digest, walk
 from evoring.evaluate.project.plan import Plan
 from evoring.evaluate.project.selection import MOST_FILES
 from evoring.evaluate.project.snapshot import STORE, input_files
@@ -145,15 +145,30 @@ def _sources(settings: ProblemSettings, plan: Plan) -> Iterator[tuple[str, Sourc
 
     yield from ((os.path.relpath(each, project), Source(each, True, True)) for each in near(settings.outputs))
     yield from ((name, Source(entry and f"{store}/{name}")) for name, entry in plan.files.items())
+    yield from _private_files(plan)
     inputs = [path for each in near(settings.inputs) for path in input_files(settings, each)]
     is_large = len(inputs) > MOST_FILES or sum(map(os.path.getsize, inputs)) > COPIED_INPUT_BYTES
     yield from (named(path, is_large) for path in inputs)
     for folder in (".", *(name for name, entry in plan.files.items() if not entry)):
         for path in _entries(os.path.normpath(f"{project}/{folder}")):
-            if plan.leaves_out(name := os.path.relpath(path, project)) or name in plan.private:
-                yield from ((os.path.relpath(each, project), source) for each, source in _links_for(path))
+            if plan.leaves_out(name := os.path.relpath(path, project)):
+                has_copies = any(_lies_in(each, name) for each in plan.private)
+                links = ((os.path.relpath(each, project), source) for each, source in _links_for(path, has_copies))
+                yield from (each for each in links if each[0] not in plan.private)
     for above in Path(project).parents[:LEVELS]:
         yield from map(named, itertools.islice(_entries(str(above)), NEIGHBOURS))
+
+
+def _private_files(plan: Plan) -> Iterator[tuple[str, Source]]:
+    """The store lacks them, so the records keep each as it was pinned. One that has been edited is left out."""
+    for number, (name, pinned) in enumerate(plan.private.items()):
+        kept = os.path.join(os.fsdecode(plan.ledger), f"{number}.private")
+        with suppress(FileNotFoundError, PermissionError):
+            if not os.path.exists(kept):
+                draft = shutil.copy2(os.path.join(os.fsdecode(plan.project), name), f"{kept}.{os.getpid()}")
+                os.rename(draft, kept) if private_digest(draft) == pinned else os.unlink(draft)
+        if os.path.exists(kept):
+            yield name, Source(kept)
 
 
 def _lies_in(path: str, folder: str) -> bool:
@@ -165,12 +180,12 @@ def _entries(folder: str) -> Iterator[str]:
         yield from (each.path for each in entries if not each.name.startswith(_OURS))
 
 
-def _links_for(path: str) -> list[tuple[str, Source]]:
+def _links_for(path: str, has_copies: bool) -> list[tuple[str, Source]]:
     """To each file of a folder, so that a removal there takes only links. A hidden or large one is linked whole."""
     if _is_a_ring(path):
         return []
     with suppress(OSError):
-        if not (os.path.basename(path).startswith(".") or os.path.exists(f"{path}/pyvenv.cfg")):
+        if has_copies or not (os.path.basename(path).startswith(".") or os.path.exists(f"{path}/pyvenv.cfg")):
             found = list(itertools.islice(walk(path, _is_a_ring), MOST_FILES + 1))
             if len(found) <= MOST_FILES:
                 return [(each, Source("") if os.path.isdir(each) else Source(each, True)) for each in found]
