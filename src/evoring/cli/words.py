@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections import Counter
 from collections.abc import Mapping
 
 import msgspec
@@ -25,6 +26,7 @@ SINGLE_DRAWS = "The fitness is noisy, so each figure is a single draw. `evoring 
 def report(status: Status, members: list[Member], link: str) -> str:
     rows = {
         "Progress": progress(status) + _age(status),
+        "Goodput": _goodput(status),
         "In flight": _in_flight(status),
         "Ends": _end(status),
         "Winner": _winner(status),
@@ -147,6 +149,21 @@ def _age(status: Status) -> str:
     if status.state != "running":
         return ""
     return "; not counted lately" if status.counts_age_s is None else f"; counted {duration(status.counts_age_s)} ago"
+
+
+def _goodput(status: Status) -> str:
+    lines = [
+        f"{share:.1%} {when}"
+        + "".join(
+            f"; {part:.1%} {name.replace('_', ' ')}" for name, part in Counter(rest).most_common() if part >= 5e-4
+        )
+        for share, rest, when in (
+            (status.goodput, status.waste, "of the evaluators' time"),
+            (status.recent_goodput, status.recent_waste, "in the last minute"),
+        )[: 1 + (status.state == "running" and status.elapsed_s > 60)]
+        if share is not None
+    ]
+    return f"\n{'':<11}".join(lines)
 
 
 def _in_flight(status: Status) -> str:

@@ -136,6 +136,7 @@ class Lifetime:
                 merge_rungs=lambda lines: asyncio.to_thread(rungs.merge, self._setup.trials / rungs.FOLDER, lines),
                 http=served_at,
                 in_flight=pool.in_flight,
+                timesheet=pool.timesheet,
                 best_withheld=pool.best_withheld,
                 evaluators_clock=time.time,
                 takes_turns=lambda: self._in_use.takes_turns,

@@ -1,6 +1,6 @@
 """What a peer tells its clients. Each struct is the JSON of one HTTP answer or event."""
 
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 import msgspec
 
@@ -8,6 +8,12 @@ from evoring.model.candidate import Metrics, Origin, Structure
 from evoring.model.search import StopRules
 
 Outcome = Literal["new", "resumed", "recovered", "lost"]
+# What the evaluators' time goes on, besides kept results. Rows of progress have them in this order.
+Waste = Literal[
+    "breeding", "waiting", "repeats", "failed", "infeasible", "pruned", "lost", "starting", "taking_turns", "held_back",
+    "finishing",
+]  # fmt: skip
+WASTES: tuple[Waste, ...] = get_args(Waste)
 
 
 class View(msgspec.Struct, frozen=True):
@@ -318,6 +324,11 @@ class Status(View, frozen=True):
     winner: Winner | None = None  # None whenever `best` is
     repeats: int = 0  # that a noisy run has made to find its winner. They are not among the `evaluations`
     unfound_entries: int = 0  # acknowledged entries that no peer in reach has. A member that is down may
+    goodput: float | None = None  # the share of `evaluator_s` that went into kept results
+    waste: dict[Waste, float] = {}  # the other shares
+    evaluator_s: float = 0.0  # of the present members, from each launch of their processes
+    recent_goodput: float | None = None  # this and the next are of the live peers' last minute
+    recent_waste: dict[Waste, float] = {}
 
     @property
     def absent(self) -> list[int]:
@@ -356,6 +367,7 @@ class Member(View, frozen=True):
     session_evaluations: int = 0
     zone: str = ""
     rack: str = ""
+    recent_goodput: float | None = None
 
 
 class Lost(View, frozen=True):

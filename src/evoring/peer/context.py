@@ -35,7 +35,7 @@ class Context:
         self.http = ports.http
         self.has_read_undeclared, self.files_of_the_call = ports.has_read_undeclared, ports.files_of_the_call
         self.history = ports.history
-        self.in_flight, self.takes_turns = ports.in_flight, ports.takes_turns
+        self.in_flight, self.takes_turns, self.timesheet = ports.in_flight, ports.takes_turns, ports.timesheet
         self.on_evolving, self.verify, self.flagged = ports.on_evolving, ports.verify, ports.flagged
         self.wall_clock: Callable[[], float] = ports.wall_clock
         self.evaluators_clock, self.best_withheld = ports.evaluators_clock or ports.wall_clock, ports.best_withheld

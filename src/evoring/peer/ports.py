@@ -20,6 +20,7 @@ from evoring.model.record import Bundle, Record
 from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
 from evoring.peer.orders import Evaluate, Evaluated, Failed, Job, Output, Parents, Spooled
+from evoring.peer.timesheet import Reading
 
 T = TypeVar("T")
 
@@ -336,6 +337,7 @@ class Ports:
     monotonic: Callable[[], float] = lambda: asyncio.get_running_loop().time()  # a real loop's lags by up to a turn
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before
+    timesheet: Callable[[], Reading] = Reading
     # The best score that an evaluator has had for over so many seconds, and that `Evaluator.outputs` has not given.
     best_withheld: Callable[[float], float] = lambda for_s: -math.inf
     evaluators_clock: Callable[[], float] | None = None  # of the times in their results, if not `wall_clock`

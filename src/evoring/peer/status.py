@@ -15,6 +15,7 @@ from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.node import Node
 from evoring.peer.reconfiguration.founding import UNCHECKED
 from evoring.peer.rpc.calls import ANYONE
+from evoring.peer.termination import goodput
 from evoring.peer.termination.finish import EXHAUSTED
 from evoring.peer.termination.progress import ProgressSnapshot
 from evoring.peer.termination.rows import OUTCOMES
@@ -74,6 +75,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
     election = node.joining.founding.view
     missing = NOBODY if config.is_started else peerset.unpack(election.absent)
     total, former = node.progress.total, node.progress.former_total
+    (share, waste), (recent_share, recent_waste) = goodput.shares(signs.spent), goodput.shares(signs.recent)
     return views.Status(
         state=STATES[config.phase],
         peer=None if ctx.me == ANYONE else ctx.me,
@@ -120,6 +122,11 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
         lost_entries=len(node.catalogue.lost),
         unfound_entries=_unfound(node),
+        goodput=share,
+        waste=waste,
+        evaluator_s=sum(signs.spent) / goodput.PER_SECOND,
+        recent_goodput=recent_share,
+        recent_waste=recent_waste,
         zones=zone_status.zones(ctx),
         lost_zone=zone_status.lost_zone(ctx),
         restarts=views.Restarts(
@@ -173,6 +180,7 @@ def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Rin
             rack=members.config.place_of(peer).rack,
             session=row.session if row else 0,
             session_evaluations=row.made if row else 0,
+            recent_goodput=goodput.shares(row.recent)[0] if row and members.is_alive(peer) else None,
         )
 
     history = [

@@ -38,6 +38,8 @@ from evoring.peer.orders import (
     Spooled,
 )
 from evoring.peer.ports import DiskError, Repeating, batch_s
+from evoring.peer.timesheet import Reading, Timesheet
+from evoring.system.launch_time import launched
 
 EARLY_S = 0.002  # by which a timer may fire before its tick
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
@@ -63,6 +65,7 @@ class WorkerPool:
         self._spool = Spool(spool_folder)
         self._clashed: dict[int, bool] = {}  # by the job of a result in the last process's spool
         self._evaluation_s = 0.0
+        self._timesheet = Timesheet(self.slots, launched())
         self._outputs: list[Output] = []
         self._has_outputs = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
@@ -157,6 +160,12 @@ class WorkerPool:
     def in_flight(self) -> list[InFlight]:
         """The furthest first."""
         return sorted(filter(None, map(Slot.in_flight, self._slots)), key=lambda each: -each.step)
+
+    def timesheet(self) -> Reading:
+        """It is read on the tick of a look, so collecting costs no further turn of the peer."""
+        self._collect_all(ROWS_WRITTEN)
+        self._timesheet.spent_s["repeats"] += sum(slot.take_repeats_s() for slot in self._slots)
+        return self._timesheet.read(time.monotonic(), filter(None, (slot.unreported_s for slot in self._slots)))
 
     def best_withheld(self, for_s: float) -> float:
         """Of the results that are older than that, and that `outputs` has not given.
@@ -272,6 +281,7 @@ class WorkerPool:
             self._culprits.end(output.job)
         if self._check and self._check.refusal and output.job != COMPLAINT:
             return
+        self._timesheet.note(output)
         if not self._outputs:
             self._has_outputs.set()
         self._outputs.append(output)

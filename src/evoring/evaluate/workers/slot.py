@@ -9,6 +9,7 @@ import asyncio
 import math
 import os
 import signal
+import time
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -65,6 +66,7 @@ class Slot:
         self._amendments: list[protocol.Amend] = []  # until a worker has started
         self._judging: asyncio.Task[None] | None = None
         self._reload_at = math.inf
+        self._repeats_s = 0.0
         self._adopt(loaded)
         self._on_loaded(loaded.loaded)
 
@@ -77,7 +79,7 @@ class Slot:
         self._last_seen_job = self._last_handed_job = protocol.NO_JOB
         self._last_seen_order = 0
         self._running_s = self._silent_s = self._order_s = self._handing_s = self._stopped_s = 0.0
-        self._reports = 0
+        self._reports, self._reported_until = 0, time.time()
         self._loop.add_reader(process.doorbell.fileno(), self._on_doorbell)
         self._send(*(request for request, _ in self.requests.asked))
 
@@ -133,6 +135,17 @@ class Slot:
     def running_s(self) -> float:
         """How long its job has run, or infinity if it has none."""
         return math.inf if self._process.running_job == protocol.NO_JOB else self._running_s
+
+    @property
+    def unreported_s(self) -> float:
+        """For how long it has worked since its last output. If it had none for a while, the looks bound that."""
+        if self._replacing is not None or self._process.running_job == protocol.NO_JOB:
+            return 0.0
+        return max(0.0, min(time.time() - self._reported_until, self._running_s + 2 * protocol.LONGEST_BATCH_S))
+
+    def take_repeats_s(self) -> float:
+        seconds, self._repeats_s = self._repeats_s, 0.0
+        return seconds
 
     @property
     def pid(self) -> int:
@@ -258,6 +271,7 @@ class Slot:
             if isinstance(reply, list):
                 self._on_results(reply)
             elif isinstance(reply, protocol.Children) and reply.job != protocol.CHECK_JOB:
+                self._reported_until += reply.seconds
                 self.outcomes.take_children(reply)
             elif isinstance(reply, protocol.Scored) and reply.job != protocol.CHECK_JOB:
                 self._on_results([reply])
@@ -278,10 +292,13 @@ class Slot:
                     self._settling = self.requests.spawn(self._settle(reply))
             elif not isinstance(reply, protocol.Raised) or reply.job == protocol.CHECK_JOB:
                 self._last_seen_job = protocol.NO_JOB
+                self._repeats_s += getattr(reply, "seconds", 0.0)
+                self._reported_until = time.time()
                 self.requests.answer(reply)
             elif reply.job == protocol.NO_JOB:
                 self._load_error = str(cannot_load(self._settings, reply.error))
             else:
+                self._reported_until = time.time()
                 self.outcomes.take_raised(self._with_output(reply))
         return len(replies)
 
@@ -347,6 +364,7 @@ class Slot:
         self._queue.post_again(order)
 
     def _on_results(self, rows: list[protocol.Scored]) -> None:
+        self._reported_until = rows[-1].began + rows[-1].seconds if rows else self._reported_until
         if self.outcomes.take_results(rows, self._process.loaded) and self._check and self.is_ready:
             self.requests.spawn(self._check.recheck(self.requests))
 

@@ -162,9 +162,12 @@ class ProgressTable:
     def _drop_later_samples(self) -> None:
         self.history = [sample for sample in self.history if sample.elapsed_s <= self.elapsed_s]
 
+    def rows_of(self, peer: int) -> list[Row]:
+        """One for each of its latest sessions."""
+        return [row for row in (self.rows.get(peer), *self._displaced.get(peer, {}).values()) if row]
+
     def heard_of(self, peer: int) -> list[Heard]:
-        rows = (self.rows.get(peer), *self._displaced.get(peer, {}).values())
-        sessions = ((Session(r.session, r.incarnation, r.step, r.made, r.started), r) for r in rows if r)
+        sessions = ((Session(r.session, r.incarnation, r.step, r.made, r.started), r) for r in self.rows_of(peer))
         return [Heard(session, r.time, r.losses, r.totals.evaluations, r.forgotten) for session, r in sessions]
 
     def accounts(self) -> dict[int, Account]:

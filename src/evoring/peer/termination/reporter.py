@@ -6,6 +6,7 @@ import math
 
 import msgspec
 
+from evoring.model.views import Waste
 from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import Room
@@ -21,6 +22,7 @@ from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State
 from evoring.peer.search.weights import Limit
 from evoring.peer.termination.finish import Termination
+from evoring.peer.termination.goodput import Goodput
 from evoring.peer.termination.progress import SAMPLE_EVERY_S, ProgressTable
 from evoring.peer.termination.rows import HAS_A_CATALOGUE, OUTCOMES, Row
 from evoring.peer.termination.throughput import RateMeter
@@ -70,7 +72,8 @@ class ProgressReporter:
         self._rate = RateMeter()
         self._shortfalls = Shortfalls()
         self._ticks = itertools.count()
-        self._is_restored = False
+        self._is_restored = self._counts_time = False
+        self._goodput = Goodput()
 
     @property
     def evaluations(self) -> int:
@@ -91,9 +94,12 @@ class ProgressReporter:
         """From when the islands are restored."""
         progress = self._progress
         self._is_restored = True
+        self._register.listeners.append(self._note_the_finish)
+        self._read_the_timesheet()
         for turn in itertools.count(1):
             self.note_results()
             await asyncio.sleep(self._ctx.tick_in(SAMPLE_EVERY_S))
+            self._read_the_timesheet()
             self._watchdog.look()
             last = progress.history[-1] if progress.history else None
             if not (self._register.finished and last and last.best_score == self._token.best_score):
@@ -101,8 +107,33 @@ class ProgressReporter:
             if turn % SAMPLES_PER_SAVE == 0 or (turn < SAMPLES_PER_SAVE and turn % 2 == 0):
                 self._ctx.spawn(progress.save(commit_delay_s=SAMPLE_EVERY_S))
 
+    def _note_the_finish(self) -> None:
+        if self._register.finished == self._counts_time:
+            self._read_the_timesheet()
+
+    def _read_the_timesheet(self) -> None:
+        """The time for which the run stays finished is left out."""
+        ctx, state, reading = self._ctx, self._state, self._ctx.timesheet()
+        is_first = not self._goodput.spent
+        if self._counts_time or (is_first and not self._register.finished):
+            self._goodput.note(reading, self._why_idle(has_begun=bool(state.made or reading.running_s)))
+        self._counts_time = not self._register.finished
+        earlier = [row for row in self._progress.rows_of(ctx.me) if row.session != ctx.session]
+        self._goodput.count_on(earlier, state.evaluations - state.made)
+
+    def _why_idle(self, has_begun: bool) -> Waste:
+        if self._termination.done or self._termination.reason():
+            return "finishing"
+        if self._ctx.takes_turns():
+            return "taking_turns"
+        if self._breeder.waits_for_a_save or self._breeder.weights.limit:
+            return "held_back"
+        return "waiting" if has_begun or self._breeder.is_stuck else "starting"
+
     async def close(self) -> None:
         run_state = self._register.run_state
+        if self._is_restored:
+            self._read_the_timesheet()
         if self._register.finished and run_state.best:
             self._progress.record_sample(self.evaluations, run_state.best.score)
         await self._progress.save()
@@ -162,6 +193,9 @@ class ProgressReporter:
             limit=Limit.TURNS if ctx.takes_turns() and not self._termination.done else breeder.weights.limit,
             given_up=breeder.weights.given_up,
             lacks=self._watchdog.lacks,
+            spent=self._goodput.spent,
+            timed=self._goodput.evaluations,
+            recent=self._goodput.recent,
             reported=ctx.ring_time(),
             done_under=-1 if ctx.me in self._register.awaited else ctx.config.rules_version,
             advanced=0 if self._termination.reason() else breeder.advanced,

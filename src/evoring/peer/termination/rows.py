@@ -62,6 +62,9 @@ class Row(Message, frozen=True, gc=False):
     given_up: int = 0
     forgotten: int = 0  # see `search.state`
     under_replicated_s: int = 0  # the age of the oldest thing here that lacks copies
+    spent: tuple[int, ...] = ()  # for these three, see `goodput`
+    timed: int = 0  # the evaluations in that
+    recent: tuple[int, ...] = ()
 
     @property
     def totals(self) -> Totals:

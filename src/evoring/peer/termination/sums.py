@@ -16,6 +16,7 @@ from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Totals
 from evoring.peer.rpc.calls import Message
 from evoring.peer.search.weights import Limit
+from evoring.peer.termination import goodput
 from evoring.peer.termination.rows import LOST, Row
 
 
@@ -77,6 +78,7 @@ class Signs(Message, frozen=True):
     fewest_at_work: float = 0  # of any that is not done
     outcomes: dict[int, int] = msgspec.field(default_factory=dict)  # how many members' last starts had each
     lost_state_at: int = 0  # the latest of those starts that lost its state
+    spent: tuple[int, ...] = ()  # for this and `recent`, see `goodput`
     # The rest is of the live peers only.
     per_hour: int = 0
     missing_copies: int = 0
@@ -89,6 +91,7 @@ class Signs(Message, frozen=True):
     in_flight: tuple[InFlight, ...] = ()
     outliers: tuple[Obstacle, ...] = ()  # each peer is compared with its own group
     under_replicated_s: int = 0
+    recent: tuple[int, ...] = ()
 
     @classmethod
     def of(cls, ctx: Context, peers: PeerSet, table: Mapping[int, Row]) -> "Signs":
@@ -104,6 +107,10 @@ class Signs(Message, frozen=True):
             fewest_at_work=min((made[peer] for peer in peers - done), default=math.inf),
             outcomes=dict(Counter(row.outcome for row in rows)),
             lost_state_at=max((row.started for row in rows if row.outcome == LOST), default=0),
+            spent=goodput.total(
+                row.spent if ctx.members.is_alive(row.peer) else goodput.ended(row.spent) for row in rows
+            ),
+            recent=goodput.total([row.vitals.evaluators * each for each in row.recent] for row in live),
             per_hour=per_hour(ctx, rows),
             missing_copies=sum(row.missing_copies for row in live),
             missing_files=sum(row.missing_files for row in live),
@@ -126,6 +133,8 @@ class Signs(Message, frozen=True):
             fewest_at_work=min((each.fewest_at_work for each in groups), default=0),
             outcomes=dict(sum((Counter(each.outcomes) for each in groups), Counter[int]())),
             lost_state_at=max((each.lost_state_at for each in groups), default=0),
+            spent=goodput.total(each.spent for each in groups),
+            recent=goodput.total(each.recent for each in groups),
             per_hour=sum(each.per_hour for each in groups),
             missing_copies=sum(each.missing_copies for each in groups),
             missing_files=sum(each.missing_files for each in groups),

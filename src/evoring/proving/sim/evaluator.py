@@ -47,6 +47,7 @@ from evoring.peer.orders import (
     Spooled,
 )
 from evoring.peer.ports import Repeating, batch_s
+from evoring.peer.timesheet import Reading, Timesheet
 from evoring.peer.waiting import resolve
 from evoring.proving.history import Child, Evaluation, Item, RecordRepeat, Repeated
 from evoring.proving.sim.disk import Medium
@@ -224,6 +225,7 @@ class Evaluator:
             self.check.state.pass_on = lambda failure: self.emit([failure], at_once=True)
             self.check.network.is_evaluating = lambda: any(each.busy_since > -math.inf for each in self._workers)
         self.medium = medium
+        self.timesheet = Timesheet(slots, loop.clock.now)
         self.loop = loop
         self.call_after = loop.call_after_burning if burnt else loop.call_later
         self.salvaged = medium.spool
@@ -252,6 +254,10 @@ class Evaluator:
             return await records.repeat_records(self.check, finders, others, bests, is_alone=len(workers) == 1)
         finally:
             self.repeats_records = False
+
+    def read_timesheet(self) -> Reading:
+        time = self.loop.clock.now
+        return self.timesheet.read(time, (time - each.busy_since for each in self._workers if each.is_at_work))
 
     def held_failures(self) -> int:
         return 0
@@ -318,6 +324,7 @@ class Evaluator:
             outputs = [each for each in outputs if each.job == COMPLAINT]
         unseen = self._unseen.setdefault(worker, [])
         for output in outputs:
+            self.timesheet.note(output)
             joined = _joined(unseen[-1], output) if unseen and worker and worker.first_job < output.job else None
             unseen[len(unseen) - bool(joined) :] = [joined or output]
         if (at_once or may_lead) and not self._looks_soon:
@@ -430,6 +437,10 @@ class _Worker:
         if self._pool.check:
             self.spawn(admit(self._pool.check))
 
+    @property
+    def is_at_work(self) -> bool:
+        return bool(self._running or (self._repeats and self._running is not None))
+
     def wake(self) -> None:
         if self._running is not None:
             return
@@ -494,6 +505,7 @@ class _Worker:
         if kills != self._kills:
             return
         ((claimed, *parents), scale, answer), self._running = self._repeats.popleft(), None
+        self._pool.timesheet.spent_s["repeats"] += cost_s
         if self._pool.repeats_records:
             self._pool.log.record(RecordRepeat(self._began, self._loop.clock.now, self._pool.peer, cost_s))
         problem, origin = self._pool.unlogged, claimed.open().origin or Origin(0, 0.0, "")

@@ -20,6 +20,7 @@ from evoring.peer.peer import Peer
 from evoring.peer.ports import PeerStopped, Ports
 from evoring.peer.replication.stock import at_hand
 from evoring.peer.search.pooled import PooledIslands
+from evoring.peer.timesheet import Timesheet
 from evoring.proving import history
 from evoring.proving.sim.bundles import Bundles, holders_of
 from evoring.proving.sim.cpu import MEMBER_S, REQUEST_S, ROW_S, Thread
@@ -66,6 +67,7 @@ class Process:
         self.loop = stage.clock.new_loop(self._fail, offset_s=self._rng.uniform(0, 1000))
         if stage.cores is not None:
             self.loop.thread = Thread(stage.cores, self.loop)
+        self._launched = stage.clock.now
         self._disk = Disk(medium, place.health, self.loop, self._rng)
         self._socket: Socket | None = None
         self._evaluator: Evaluator | None = None
@@ -93,6 +95,7 @@ class Process:
         checked = Checked(check, stage.costed(place.id, self.pid), place.installation, scenario.problem, log, place.id)
         width = scenario.machines.burnt, scenario.ring.widths[place.id]
         self._evaluator = Evaluator(problem, self.medium, self.loop, *width, checked)
+        self._evaluator.timesheet = Timesheet(self._evaluator.slots, self._launched)
         bundles = Bundles(stage, self.medium, place.health, self._socket)
         self._evaluator.files = bundles if scenario.workload.bundle_bytes else None
         self.loop.create_task(self._live(check, self._evaluator, bundles)).add_done_callback(self._returned)
@@ -108,6 +111,7 @@ class Process:
         ports = dataclasses.replace(
             ports, zone=place.zone, bundles=bundles, evaluators_clock=lambda: self.loop.clock.now
         )
+        ports = dataclasses.replace(ports, timesheet=evaluator.read_timesheet)
         if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
             source = OldFolders(stage.old, stage.run, place.id)
             ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, evaluator.works))
