@@ -25,6 +25,7 @@ PACKAGES = [
 ]  # fmt: skip
 PEER_PARTS = [
     "orders",
+    "timesheet",
     "ports",
     "singly",
     "waiting",

@@ -49,6 +49,7 @@ function render() {
   const isLive = !overview.error;
   showObstacles(overview.value, isLive);
   showFigures(status, best, members, isLive);
+  showGoodput(status);
   ringView.draw(members, status, isLive);
   showZones(status, isLive);
   membership.draw(status);

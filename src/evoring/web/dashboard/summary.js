@@ -142,6 +142,22 @@ function showFigures(status, best, members, isLive) {
   if (status.winner) for (const label of document.querySelectorAll(".draws")) label.hidden = !isNoisy(status);
 }
 
+function showGoodput(status) {
+  const row = (name, goodput, waste) => {
+    const parts = [["goodput", goodput], ...Object.entries(waste).sort(([, one], [, other]) => other - one)];
+    const shown = parts.filter(([use, share]) => use === "goodput" || share >= 5e-4);
+    let end = 0;
+    const bars = shown.map(([use, share]) => svg("rect", { class: `use-${use}`, x: (end += share) - share, width: share, height: 1 }));
+    const label = ([use, share]) => html("li", { class: `use-${use}` }, `${(100 * share).toFixed(1)}% ${use.replace("_", " ")}`);
+    return [name, [svg("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": true }, bars), html("ul", { class: "key" }, shown.map(label))]];
+  };
+  byId("time-card").hidden = status.goodput === null;
+  show("time", status.goodput !== null && facts([
+    row("Whole run", status.goodput, status.waste),
+    status.state === "running" && status.recent_goodput !== null && status.elapsed_s > 60 && row("Last minute", status.recent_goodput, status.recent_waste),
+  ]));
+}
+
 // The peer thins its history to a few hundred samples, hours apart in a long run. So the page keeps what it has read.
 class Progress {
   #recent = [];
