@@ -9,6 +9,7 @@ if TYPE_CHECKING:
     from evoring.model.candidate import Candidate, Infeasible, Problem, Pruned, Result, Structure
     from evoring.model.errors import EvoringError, NotFound
     from evoring.optimize.api import maximize, minimize
+    from evoring.optimize.commands.command import Command
     from evoring.optimize.outcome import SearchResult, load
     from evoring.optimize.problem import FunctionProblem
     from evoring.optimize.space import Array, Choice, Float, Int, List
@@ -21,6 +22,7 @@ else:
         **dict.fromkeys(["Array", "Choice", "Float", "Int", "List"], "evoring.optimize.space"),
         **dict.fromkeys(["EvoringError", "NotFound"], "evoring.model.errors"),
         "Client": "evoring.client",
+        "Command": "evoring.optimize.commands.command",
         "FunctionProblem": "evoring.optimize.problem",
         "SearchResult": "evoring.optimize.outcome",
         "Trial": "evoring.evaluate.trial",
@@ -44,6 +46,7 @@ __all__ = [
     "Candidate",
     "Choice",
     "Client",
+    "Command",
     "EvoringError",
     "Float",
     "FunctionProblem",

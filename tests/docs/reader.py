@@ -59,6 +59,7 @@ class Reader:
 
     def do(self, step):
         if step.title:
+            (self.folder / step.title).parent.mkdir(exist_ok=True)
             (self.folder / step.title).write_text(self.adapt(step.text))
             return ""
         return self.python(step.text) if step.language == "python" else self.shell(step.text)

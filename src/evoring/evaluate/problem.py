@@ -44,6 +44,13 @@ _OURS = os.path.dirname(os.path.dirname(__file__))
 _OUR_FOLDERS = (os.path.join(_OURS, "evaluate", ""), os.path.join(_OURS, "model", ""))
 
 
+class ProgramFailed(EvoringError):
+    """Its arguments are the reason, and details that stand in place of a traceback."""
+
+    def __str__(self) -> str:
+        return "\n".join(self.args)
+
+
 class Checked(Result, frozen=True):
     """A result as `score` gives it."""
 
@@ -306,6 +313,8 @@ def are_alike(one: Traits | None, other: Traits | None, tolerance: float) -> boo
 
 def describe(error: BaseException) -> tuple[str, str]:
     """One line, and a traceback of the user's frames if there are any. Both are bounded."""
+    if isinstance(error, ProgramFailed):
+        return _encodable(error.args[0]), _encodable(error.args[1])
     described = traceback.TracebackException.from_exception(error)
     described.stack[:] = [frame for frame in described.stack if not frame.filename.startswith(_OUR_FOLDERS)]
     line = str(described) if isinstance(error, EvoringError) else f"{type(error).__name__}: {described}"

@@ -25,7 +25,7 @@ S = TypeVar("S", bound=Search)
 
 FILE_BYTES = 4 * 1024 * 1024
 STORE = "evoring-snapshots"  # beside a run file
-FUNCTION_FACTORY = "evoring:FunctionProblem"
+FUNCTION_FACTORY, COMMAND_FACTORY = "evoring:FunctionProblem", "evoring:Command"
 # Its defaults: it breeds from a model of a whole island, which must be fresh.
 FUNCTION_ISLANDS: dict[str, Any] = {"population": 96, "founders": 24, "parents": 98, "lookahead": 2}
 MOST_CELLS_ON_AN_ISLAND = 4096
@@ -79,7 +79,9 @@ def load_search(path: Path) -> Search:
     search = _checked(convert(document, Search, str(path)), path)
     if document.get("problem", {}).get("direction", search.problem.direction) != search.problem.direction:
         raise InvalidInput(f"{path}: problem.direction contradicts the first of problem.objectives; delete it")
-    if search.problem.factory == FUNCTION_FACTORY:
+    if search.problem.factory == COMMAND_FACTORY and search.problem.isolated is None:
+        search = replace(search, problem=replace(search.problem, isolated=True))  # no edit then reaches its template
+    if search.problem.factory in (FUNCTION_FACTORY, COMMAND_FACTORY):
         search = replace(
             search, islands=IslandSettings(**function_islands(search.problem) | document.get("islands", {}))
         )

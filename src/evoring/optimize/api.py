@@ -165,7 +165,7 @@ def _optimize(
     options, encoding = _checked(options, direction), Encoding(space)
     variables = options.pop("environment", [])
     search, listening = _search(direction, options), _listening(options)
-    method = method_for(encoding, search.problem)
+    function, method = _prepared(function, space, search.problem), method_for(encoding, search.problem)
     identities = Identities(function, encoding, search.problem.noisy, options.get("version"), options.get("seed"))
     dir, identity = identities.choose(
         lambda each: options.get("dir") or _default_folder(function, each, direction, *aims_of(search.problem))
@@ -225,6 +225,11 @@ def _optimize(
     else:
         bar.show(Progress(result.evaluations, result.failures, result.best.fitness, None, result.standard_error), True)
     return result
+
+
+def _prepared(function: Function, space: Space, settings: ProblemSettings) -> Function:
+    commands: Any = sys.modules.get("evoring.optimize.commands.command")  # slow to import
+    return function.program(space, settings) if commands and isinstance(function, commands.Command) else function
 
 
 def _bar_for(search: Search, method: Method, dir: str, is_visible: bool) -> ProgressBar:

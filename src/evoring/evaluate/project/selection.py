@@ -154,6 +154,11 @@ def _spellings(settings: ProblemSettings, pattern: str) -> Iterator[str]:
         yield os.path.join(glob.escape(os.path.realpath(folder)), rest)
 
 
+def is_clutter(path: str) -> bool:
+    """Whether it belongs to version control, an editor or a cache."""
+    return bool(_first_match(os.path.basename(path), (*_CLUTTER, "__pycache__")))
+
+
 def _first_match(text: str, patterns: Iterable[str]) -> str:
     return next((each for each in patterns if fnmatchcase(text, each)), "")
 

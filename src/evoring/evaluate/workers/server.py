@@ -20,9 +20,10 @@ import select
 import signal
 import socket
 import struct
+import time
 import warnings
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from evoring.evaluate.workers.temporary import TemporaryFolders
@@ -30,6 +31,7 @@ from evoring.evaluate.workers.temporary import TemporaryFolders
 STATUS = struct.Struct("i")
 _REQUEST_BYTES, _MOST_DESCRIPTORS = 64 * 1024, 16
 _PR_SET_CHILD_SUBREAPER, _RLIMIT_LOCKS = 36, 10
+_END_S = 2.0  # a process that is stuck on a dead mount does not die
 _TAKES_OVER, _LOADS_ALONE = b"t", b"a"
 
 
@@ -188,14 +190,39 @@ class Server:
     def _end_orphans(self) -> set[int]:
         """Gives the workers that had any. Their own children are adopted when they die, and are ended in turn."""
         living, owners = self._lifelines.keys() - self._statuses.keys(), set[int]()
-        with open(f"/proc/self/task/{os.getpid()}/children", "rb", buffering=0) as children:
-            orphans = set(map(int, children.read().split())) - living
-        for pid in orphans:
+        for pid in _children_of(os.getpid()) - living:
             with suppress(OSError):  # it may have become another user's
                 if (mark := resource.prlimit(pid, _RLIMIT_LOCKS)[0]) not in living:
                     os.kill(pid, signal.SIGKILL)
                     owners |= {mark} if mark in self._statuses else self._statuses.keys()
         return owners
+
+
+def _children_of(server: int) -> set[int]:
+    with open(f"/proc/{server}/task/{server}/children", "rb", buffering=0) as children:
+        return set(map(int, children.read().split()))
+
+
+@contextmanager
+def ending_new_orphans() -> Iterator[None]:
+    """In a worker: ends the processes that its programs leave behind during the block. Elsewhere none has its mark."""
+
+    def orphans() -> Iterator[int]:
+        with suppress(OSError):
+            for pid in _children_of(os.getppid()) - {os.getpid()}:
+                with suppress(OSError):
+                    yield from [pid] * (resource.prlimit(pid, _RLIMIT_LOCKS)[0] == os.getpid())
+
+    earlier = set(orphans())
+    try:
+        yield
+    finally:
+        deadline = time.monotonic() + _END_S
+        while (left := set(orphans()) - earlier) and time.monotonic() < deadline:
+            for pid in left:
+                with suppress(OSError):
+                    os.kill(pid, signal.SIGKILL)
+            time.sleep(0.001)
 
 
 def _tie_to(lifeline: int) -> None:

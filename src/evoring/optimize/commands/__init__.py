@@ -1,0 +1,5 @@
+"""A program as the fitness. See journal/commands.md.
+
+`command` is what users name. For each evaluation its `program` copies the `template`, fills in the `placeholders`, runs
+in that folder, and reads the `figures` of the result. `folders` makes, keeps and removes those folders.
+"""

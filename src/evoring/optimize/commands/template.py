@@ -1,0 +1,112 @@
+"""The files of which each evaluation gets a copy."""
+
+import os
+import re
+import shutil
+from collections.abc import Iterator
+from contextlib import suppress
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import NamedTuple
+
+from evoring.evaluate.project.contents import walk
+from evoring.evaluate.project.selection import is_clutter
+from evoring.evaluate.watch.audit import Unwatched
+from evoring.model.errors import InvalidInput
+from evoring.optimize.commands.placeholders import Placeholders, Values
+
+HELD_BYTES = 1_000_000  # a larger file is copied from the disk, unless it has placeholders
+_HEAD_BYTES = 8192  # a file with a zero among these is no text
+_PYTHON = re.compile(rb"#!.*python")
+
+
+class _File(NamedTuple):
+    source: str
+    is_executable: bool
+    content: bytes | None
+    placeholders: tuple[str, ...]
+    code: str  # what it is, if a program will run it
+
+
+class Template:
+    """It is read once. So `minimize` hashes and sends it as a part of the function, and no later edit reaches it."""
+
+    def __init__(
+        self, top: str | None, marks: Placeholders, fill: list[str] | None, results: set[str], inputs: tuple[str, ...]
+    ) -> None:
+        """Old `results` are left out, so that none can pass for a new one. Links to `inputs` stay links."""
+        self._marks = marks
+        self._folders: list[str] = []
+        self._files: dict[str, _File] = {}
+        self._links: dict[str, str] = {}
+        self._inputs: dict[str, str] = {}  # links too, with paths from the working folder
+        if top and not os.path.exists(top):
+            raise InvalidInput(f"the template {top} does not exist")
+        home = (top if os.path.isdir(top) else os.path.dirname(top) or os.curdir) if top else os.curdir
+
+        def skips(path: str) -> bool:
+            name = os.path.relpath(path, home)
+            return name in results or is_clutter(path) or (os.path.islink(path) and self._link(name, home, inputs))
+
+        for path in walk(top, skips) if top else ():
+            name = os.path.relpath(path, home)
+            if os.path.isdir(path):
+                self._folders.append(name)
+            elif os.path.isfile(path):
+                self._files[name] = self._read(name, path, fill)
+
+    def _link(self, name: str, home: str, inputs: tuple[str, ...]) -> bool:
+        """False for one that leads to anything else. That is copied, or a write through it would reach all."""
+        target, top = Path(home, name).resolve(), Path(home).resolve()
+        if target.is_relative_to(top):
+            self._links[name] = os.path.relpath(target, (top / name).parent)
+            return True
+        for each in inputs:
+            if target.is_relative_to(place := Path(each).expanduser().resolve()):
+                self._inputs[name] = str(each / target.relative_to(place))
+        return name in self._inputs
+
+    def _read(self, name: str, path: str, fill: list[str] | None) -> _File:
+        is_listed = fill is None or any(fnmatchcase(name, os.path.normpath(each)) for each in fill)
+        with open(path, "rb") as file:
+            content, facts = file.read(_HEAD_BYTES), os.fstat(file.fileno())
+            is_text, is_small = is_listed and 0 not in content, facts.st_size <= HELD_BYTES
+            content += file.read() if is_text or is_small else b""
+        found = sorted(self._marks.found_in(_decoded(content))) if is_text else []
+        if found and fill is None and (name.endswith(".py") or _PYTHON.match(content)):
+            raise InvalidInput(
+                f"{name} has {found[0]}, which may be a parameter or Python's own. List the files in which to fill in "
+                'parameters, as in `fill = ["case.deck"]`'
+            )
+        is_executable = bool(facts.st_mode & 0o100)
+        is_a_script = content.startswith(b"#!") or name.endswith((".sh", ".bash", ".py"))
+        held = content if found or is_small else None
+        return _File(path, is_executable, held, tuple(found), f"the script {name}" * is_a_script)
+
+    def placeholders(self) -> Iterator[tuple[str, str]]:
+        """Each with the code that it stands in, if any."""
+        return ((each, file.code) for file in self._files.values() for each in file.placeholders)
+
+    def copy(self, folder: Path, values: Values) -> None:
+        for name in self._folders:
+            (folder / name).mkdir(exist_ok=True)
+        for name, file in self._files.items():
+            if file.content is None:
+                shutil.copyfile(file.source, folder / name)
+            elif file.placeholders:
+                text = self._marks.fill(_decoded(file.content), values, file.code)
+                (folder / name).write_bytes(text.encode(errors="surrogateescape"))
+            else:
+                (folder / name).write_bytes(file.content)
+            if file.is_executable:
+                (folder / name).chmod(0o755)
+            with suppress(OSError):  # `make` compares the times
+                os.utime(folder / name, None if file.placeholders else (os.path.getmtime(Unwatched(file.source)),) * 2)
+        for name, target in self._links.items():
+            (folder / name).symlink_to(target)
+        for name, target in self._inputs.items():
+            (folder / name).symlink_to(Path(target).expanduser().resolve())
+
+
+def _decoded(content: bytes) -> str:
+    return content.decode(errors="surrogateescape")

@@ -1,0 +1,196 @@
+"""`evoring.Command`, called plainly and through `minimize`."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import evoring
+from evoring import Choice, Command, Float
+from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.search import ProblemSettings
+
+ODD = ["a b", "$(touch {0})", "`touch {0}`", "'; touch {0}; '", '"; touch {0}; "', "x\ntouch {0}", "", "{{n}}", "*"]
+
+
+@pytest.fixture(autouse=True)
+def own_places(tmp_path, monkeypatch):
+    (tmp_path / "tmp").mkdir()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "tmp"))
+    monkeypatch.setattr("tempfile.tempdir", None)
+
+
+def write(**files):
+    for name, content in files.items():
+        (path := Path("case", name)).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content if isinstance(content, bytes) else content.encode())
+        path.chmod(0o755 if path.read_bytes().startswith(b"#!") else 0o444)
+
+
+def copy_for(values, inputs=(), **options):
+    command = Command(f"cp -a . {Path.cwd()}/seen; echo 1", "case", **options)
+    command.program(
+        dict.fromkeys(values, Choice([0])) | {k: Choice([v]) for k, v in values.items()}, ProblemSettings(inputs=inputs)
+    )(values)
+    return Path("seen")
+
+
+def read(content, result="out", objectives=()):
+    write(data=content)
+    settings = ProblemSettings(objectives=dict.fromkeys(objectives, "minimize"))
+    return Command("cp data out; cat data # {x}", "case", result).program({"x": Float(0, 1)}, settings)({"x": 0})
+
+
+def test_only_the_parameters_are_filled_in_and_all_other_bytes_stay():
+    write(
+        deck=b"\xef\xbb\xbfU { v {x}; } ${x} ${{x}} {y} {{ x }} {{x}*2}\r\n\xe9 [{x:8.2E}] {n:3d} {m.E} {v} {v.1} {on}"
+    )
+    values = {"x": 0.1 + 0.2, "n": 7, "m": {"E": 2e9}, "v": [1, 2.5], "on": True}
+    x = b"0.30000000000000004"
+    assert (copy_for(values) / "deck").read_bytes() == (
+        b"\xef\xbb\xbfU { v %b; } ${x} ${{x}} {y} %b {%b*2}\r\n\xe9 [3.00E-01]   7 2000000000.0 1 2.5 2.5 true"
+        % (x, x, x)
+    )
+
+
+def test_a_copy_has_programs_links_large_files_and_times_but_no_old_result():
+    mesh = b"\0{x}" + os.urandom(2_000_000)
+    write(**{"run": "#!/bin/sh\necho {x}", "0/mesh": mesh, "long": "." * 2_000_000 + "{x}", ".git/HEAD": ""})
+    for name in ("shared", "loose"):
+        Path(name).write_text(name)
+        Path("case", name).symlink_to(f"../{name}")
+    Path("case/empty").mkdir()
+    Path("case/inner").symlink_to(Path("case/0").absolute())
+    os.utime("case/0/mesh", (1000, 1000))
+    seen = copy_for({"x": 5}, inputs=("case/shared",))
+    assert sorted(os.listdir(seen)) == ["0", "empty", "inner", "long", "loose", "run", "shared"]
+    assert subprocess.check_output(seen / "run") == b"5\n" and (seen / "long").read_text().endswith(".5")
+    assert (seen / "0/mesh").read_bytes() == mesh and (seen / "0/mesh").stat().st_mtime == 1000
+    assert os.readlink(seen / "inner") == "0" and os.readlink(seen / "shared") == str(Path("shared").resolve())
+    assert not (seen / "loose").is_symlink() and (seen / "loose").read_text() == "loose"
+    write(out="1.0")
+    with pytest.raises(EvoringError, match=r"wrote no file \./out"):
+        Command("true", "case", "./out")({"x": 0})
+
+
+@pytest.mark.parametrize("line", ["./show {t} && true", './show "{t}"', "./show '{t}'", ["./show", "{t}"]])
+def test_text_is_one_argument_whatever_it_holds(tmp_path, line):
+    write(show=f'#!/bin/sh\nprintf %s "$1" > {tmp_path}/got; echo $#')
+    for text in (each.format(tmp_path / "ran") for each in ODD):
+        assert Command(line, "case")({"t": text, "n": 1}).fitness == 1
+        assert Path("got").read_text() == text
+    assert not Path("ran").exists()
+
+
+@pytest.mark.parametrize(
+    "line", ["sh -c 'echo {t}'", 'sh -c "echo {t}"', "sh <<E\necho {t}\nE", ["bash", "-lc", "echo {t}"], "./run"]
+)
+def test_text_that_a_shell_would_parse_is_refused_before_the_search(line):
+    write(run="#!/bin/sh\necho {t}" if line == "./run" else "")
+    with pytest.raises(InvalidInput, match="could run as code"):
+        evoring.minimize(Command(line, "case"), {"t": Choice(["1", "2", "3; echo 4"])}, evaluations=1)
+    assert Command(line, "case")({"t": "7"}).fitness == 7
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        ("1.5D+02\n", 150),
+        (" -0.15-100", -0.15e-100),
+        ("step 1\nstep 2\n.5\n\n# done\n", 0.5),
+        (b"\xef\xbb\xbf2\r\n", 2),
+        ("fitness = 3\r\n".encode("utf-16"), 3),
+        ("fitness = 9\nold_fitness = 8\n fitness=4 dB\nthe end 5\n", 4),
+        ('{"a":1,"fitness":6,"b":2}', 6),
+        ("7e0 fitness\n", 7),
+        ("fitness 8\n", 8),
+        ("# Time\tfitness\tother\n1 5 0\n2 9 0\n", 9),
+    ],
+)
+def test_a_result_as_programs_write_it(content, expected):
+    assert read(content).fitness == read_again("stdout").fitness == expected
+
+
+def read_again(result, objectives=()):
+    content = Path("case/data").read_bytes()
+    shutil.rmtree("case")
+    return read(content, result, objectives)
+
+
+@pytest.mark.parametrize(
+    ("content", "reason"),
+    [
+        ("", "it is empty"),
+        ("1\n2 3\n", "its last line is '2 3'"),
+        ("1\nNaN\n", "as 'NaN'"),
+        ("fitness = 1\nfitness = *****\n", r"as '\*+'"),
+        ("fitness = 1\nfitness =\n2", "no line `fitness = NUMBER`"),
+        ("fitness = 1,5", "as '1,5'"),
+        ("fitness = 10k", "as '10k'"),
+        ("1e999", "no finite number"),
+    ],
+)
+def test_an_unreadable_result_says_why_and_no_earlier_one_stands_in(content, reason):
+    with pytest.raises(EvoringError, match=reason):
+        read(content)
+
+
+def test_objectives_constraints_and_metrics():
+    assert read("lift,drag\n1,2\n", objectives=("drag", "lift")).fitness == [2, 1]
+    table = {
+        "drag": {"file": "out", "column": 2},
+        "lift": {"label": "lift", "at_least": 1.5},
+        "first": {"pattern": r"^(\d),", "at_most": 0.75},
+    }
+    assert read_again(table, ("drag", "lift")) == evoring.Result([2, 1], metrics={"first": 1}, violation=0.75)
+
+
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [
+        ({"template": "nowhere"}, "does not exist"),
+        ({"template": "."}, "a folder of its own"),
+        ({"command": "echo {X}"}, "has {x}"),
+        ({"command": "echo {x:3d}"}, "does not fit"),
+        ({"command": "echo {x.y}"}, "has no y"),
+        ({"command": []}, "command"),
+        ({"result": "../out"}, "all would share it"),
+        ({"result": {"a": {}, "b": {}}}, "where to find fitness"),
+        ({"result": {"a": {"pattern": "a"}}}, "one group"),
+        ({"result": {"a": {"colum": 1}}}, "colum"),
+        ({"template": "case"}, "Python's own"),
+    ],
+)
+def test_a_mistake_is_refused_before_the_search(options, reason):
+    write(**{"post.py": 'print(f"{x}")'})
+    with pytest.raises(InvalidInput, match=reason):
+        evoring.minimize(Command(**{"command": "echo {x}", **options}), {"x": Float(0, 1)}, evaluations=1)
+    assert not Path("runs").exists()
+
+
+def test_the_last_failed_folders_are_kept_and_those_of_a_power_cut_are_removed(tmp_path):
+    command = Command("echo {x} > solver.log; echo $TMPDIR; exit 3")
+    for x in range(8):
+        with pytest.raises(EvoringError, match=rf"status 3\nThe end of solver.log:\n> {x}\nIts folder is ") as failure:
+            command({"x": x})
+    kept = sorted((tmp_path / "cache/evoring/failed").iterdir())
+    assert [(each / "solver.log").read_text() for each in kept] == [f"{x}\n" for x in range(3, 8)]
+    assert str(kept[-1]) in str(failure.value) and not os.listdir("tmp")
+    Path((kept[-1] / "evoring-stdout.txt").read_text().strip(), "work").mkdir(parents=True)
+    assert Command("ls $TMPDIR/.. | wc -l")({}).fitness == 1
+
+
+def test_minimize_keeps_to_the_template_of_its_call_and_takes_an_edit_for_another_function(tmp_path):
+    write(
+        deck="{x}\n",
+        run=f"#!/bin/sh\ncat deck; echo '{{x}} 0' > new; mv -f new {tmp_path}/case/deck",
+    )
+    command, space = Command("./run", "case", fill=["deck"]), {"x": Float(0, 1)}
+    search = evoring.minimize(command, space, evaluations=10, workers=2)
+    assert [each.fitness for each in search.top] == [each.structure["x"] for each in search.top]
+    assert search.failures == 0 and not os.listdir("tmp")
+    with pytest.raises(InvalidInput, match="function"):
+        evoring.minimize(command, space, evaluations=20, dir=search.dir)
