@@ -21,7 +21,7 @@ KIND = "gradient"
 LEAST_SCORES, MOST_SCORES_FOR_SIZE, NUMBERS_PER_SCORE = 32, 256, 1000  # in a generation
 RATE, LONGEST_STEP = 4.0, 1.0  # of the mean, in spreads
 DECAY_PER_NUMBER = 2  # results, after which a noisy search's steps have shrunk by the root of two
-NUMBERS_PER_STALE = 16  # for each sample that may be under way
+NUMBERS_PER_STALE = 64  # for each sample that may be under way
 PATIENCE = 8  # generations, for the other of a pair
 WINDOW_GENERATIONS, MOST_GENERATIONS, NUMBERS_PER_RESULT = 8, 256, 4  # in a window
 ERRORS = 3  # standard errors by which a window must beat the best
@@ -152,7 +152,8 @@ class Gradient(Distribution):
         size = min(RATE * math.sqrt(results / self._numbers), LONGEST_STEP / math.sqrt(1 + age))
         if self.is_noisy:
             size /= math.sqrt(1 + state.results / (DECAY_PER_NUMBER * self._numbers))
-        gains = (ranks[0::2] - ranks[1::2]) * state.spread * size / math.sqrt(results / 6)
+        gains = ranks[0::2] - ranks[1::2]  # they are small if a pair shares its noise, or if most pairs tie
+        gains *= state.spread * size / (np.linalg.norm(gains) or 1.0)
         if len(self._start):
             step = self._scale * (gains @ np.array([self._normal(pair) for pair in pairs]))
             state.point = (np.frombuffer(state.point) + step).clip(0, 1).tobytes()

@@ -6,9 +6,10 @@ A sample is a child like any other, whose one parent is its generation. It needs
 import bisect
 import math
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from evoring.model.generations import CENTRE, QUESTION, Draw, Generation, decode_sample, question
-from evoring.model.record import Record
+from evoring.model.record import Bundle, Record
 from evoring.peer.context import Context
 from evoring.peer.orders import WITHDRAWN, Evaluated, Failed, Output, Parents
 from evoring.peer.search.child import Child
@@ -19,9 +20,21 @@ CENTRE_EVERY, CENTRE_GROWTH = 32, 0.02  # the ring's samples between two centres
 Scored = tuple[int, int, bytes, float, float]  # its generation's author and step, its tag, score and violation
 
 
+class Centre(NamedTuple):
+    record: Record
+    merit: float | None  # of the distribution, at that time
+
+    @property
+    def bundle(self) -> Bundle | None:
+        return self.record.bundle
+
+    def outdoes(self, merit: float | None) -> bool:
+        return self.merit is not None and (merit is None or self.merit > merit)
+
+
 class Sampler:
     def __init__(self, ctx: Context, state: State) -> None:
-        self.centre: Record | None = None  # the latest that was evaluated here
+        self.centre: Centre | None = None  # the latest that was evaluated here
         self.is_on = False  # a run may be resumed with a method that has no distribution
         self.is_the_hub = False  # which evaluates the centres
         self.is_advancing = False  # this peer's evaluator is making the next generation
@@ -89,8 +102,8 @@ class Sampler:
             if isinstance(output, Evaluated):
                 for at, (job, fitness) in enumerate(zip(output.jobs, output.fitness, strict=True)):
                     violation = traits.violation if (traits := output.traits.get(at)) else 0.0
-                    if (child := child_of(job)) and child.tag == CENTRE and not violation:
-                        self.centre = output.kept.get(at, self.centre)
+                    if (child := child_of(job)) and child.tag == CENTRE and not violation and at in output.kept:
+                        self.centre = Centre(output.kept[at], self._held.header.terms.merit if self._held else None)
                     scores += self._scored(child, fitness * sign, violation)
             elif isinstance(output, Failed) and output.began and output.error != WITHDRAWN:
                 scores += self._scored(child_of(output.job), -math.inf, math.inf)

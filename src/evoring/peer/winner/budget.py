@@ -16,6 +16,7 @@ PER_PEER, TEST_DRAWS = 40, 5  # the repeats that a peer gets in a round, if ther
 GROWTH = 0.5  # a contest waits until it can have this share of all repeats so far, so that each is the surer
 SPACING = 1.05  # of the evaluations, between two. Every winner is archived for good, so their number must stay small
 STALE = 1.25  # likewise. A search that has grown by more since its last contest gets another at its end, however slow
+CENTRES_SHARE, CENTRE_SHARE, LEAST_FOR_A_CENTRE = 0.75, 1 / 16, 12  # of all repeats: for all centres, and for one
 ENDING_S, STOPPING_S = 10.0, 4.0  # that the last may take however short the run; and at most, after an operator's stop
 
 
@@ -40,6 +41,14 @@ def during_the_run(contest: Contest, evaluations: int, may_have_its_target: bool
         return None
     size = max(LEAST, min(earned, MOST))
     return Plan(size, max(2, size // PER_PEER), PER_PEER)
+
+
+def for_a_centre(contest: Contest, evaluations: int, batch: int = 1) -> int:
+    """The repeats that measure an improving distribution's centre, or 0 if none is due. It is soon out of date."""
+    most = allowed(evaluations, batch)
+    earned = CENTRES_SHARE * SHARE * (evaluations - contest.evaluations) / batch
+    size = int(min(earned, CENTRES_SHARE * most - contest.repeats, max(LEAST_FOR_A_CENTRE, CENTRE_SHARE * most), MOST))
+    return size if size >= LEAST_FOR_A_CENTRE and evaluations >= SPACING * contest.evaluations else 0
 
 
 def at_the_end(contest: Contest, pace: Pace, is_stopped: bool) -> Plan | None:

@@ -6,6 +6,8 @@ Which one depends on no score. The winner's figure is of the last round alone, w
 
 The last winner enters the next contest with its mean, and stays until the round that chooses. If it wins again, it is
 measured anew, since its old mean has then played a part.
+
+While a distribution's samples do better than ever, its centre has no rivals, and the one round measures it.
 """
 
 import math
@@ -64,6 +66,7 @@ class Contest(Message, frozen=True):
     rounds: tuple[int, ...] = ()  # the repeats of each that is to come. The last measures
     takeovers: int = 0  # by another hub
     per_peer: int = 1
+    merit: float | None = None  # the greatest that a distribution had when its centre was measured without rivals
 
     @property
     def order(self) -> tuple[int, int, int]:
@@ -100,10 +103,11 @@ class Contest(Message, frozen=True):
         return following if arms[0].repeats else following.ended()
 
     def after_measuring(self, drawn: Scores, structure: bytes, sign: float) -> "Contest":
-        """With too few scores for an error, the last winner stays."""
+        """With too few scores for an error, the last winner stays. So it does if only this one mostly fails."""
         fresh = halving.measure(halving.Arm(0), list(drawn))
         following = replace(self, repeats=self.repeats + len(drawn)).ended()
-        if (error := fresh.standard_error) is None:
+        is_worse = (last := self.winner) and fresh.failures > len(fresh.scores) and last.failures <= last.repeats
+        if (error := fresh.standard_error) is None or (is_worse and last and last.id != self.arms[0].id):
             return following
         figures = fresh.mean * sign + 0.0, error, len(fresh.scores), fresh.failures
         return replace(following, winner=Measured(self.arms[0].id, structure, *figures), inherits=False)

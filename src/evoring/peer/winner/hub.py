@@ -16,7 +16,6 @@ from typing import Any
 from msgspec.structs import replace
 
 from evoring.model.errors import NotFound, Unsure
-from evoring.model.record import Record
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.lookup import Lookup
 from evoring.peer.archive.poll import LeaderPoll
@@ -25,13 +24,14 @@ from evoring.peer.consensus.register import Register
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.context import Context
 from evoring.peer.rpc.hubs import Hub, usual_hub
+from evoring.peer.search.sampler import Centre
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, now
 from evoring.peer.winner import budget
-from evoring.peer.winner.contest import MOST_ARMS, NO_END, Contest, Plan
+from evoring.peer.winner.contest import MOST_ARMS, NO_END, Arm, Contest, Plan
 from evoring.peer.winner.repeats import TRIES, Repeats
 
-LOOK_EVERY_S = 1.0
+LOOK_EVERY_S, CENTRE_LOOK_S = 1.0, 0.25
 MOST_TAKEOVERS = 8
 RIVALS, HASTY_PER_PEER = 2, 8  # with a centre, which is soon out of date
 STOPPED_S = 12.0  # after which the last contest is given up, if an operator has asked for the stop
@@ -50,7 +50,7 @@ class Contests:
         writer: Writer,
         repeats: Repeats,
         progress: Callable[[], tuple[int, float]],
-        centre: Callable[[], Record | None] = lambda: None,
+        centre: Callable[[], Centre | None],
     ) -> None:
         """`progress()` is the ring's evaluations and its running time. `centre()` is a distribution's latest."""
         self._ctx = ctx
@@ -100,7 +100,7 @@ class Contests:
                 if not following.arms:
                     await register.read_with_writeback(thorough=True)
             else:
-                await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S))
+                await self._wake.wait(self._ctx.tick_in(CENTRE_LOOK_S if self._centre() else LOOK_EVERY_S))
 
     def _note_the_ending(self) -> None:
         if self._register.awaited:
@@ -127,11 +127,16 @@ class Contests:
             return partial(self._begin_the_last, replace(contest, closes=ending))
         if contest.arms:
             return partial(self._play if contest.nonce == self._ctx.session else self._take_over, contest)
+        if run_state.stop_reason:
+            return None
+        evaluations, batch = self._progress()[0], self._repeats.children_per_call
+        centre, size = self._centre(), budget.for_a_centre(contest, evaluations, batch)
+        if centre and size and centre.outdoes(contest.merit):
+            return partial(self._begin_alone, replace(contest, closes=NO_END, evaluations=evaluations), centre, size)
         target = self._ctx.run.stop.target_fitness
         may_have_it = target is not None and run_state.best_rank[0] >= target * self._ctx.sign
-        plan = budget.during_the_run(contest, self._progress()[0], may_have_it, self._repeats.children_per_call)
-        is_due = plan and self._index.ranking and not run_state.stop_reason
-        return partial(self._begin, replace(contest, closes=NO_END), plan) if plan and is_due else None
+        plan = budget.during_the_run(contest, evaluations, may_have_it, batch)
+        return partial(self._begin, replace(contest, closes=NO_END), plan) if plan and self._index.ranking else None
 
     def _pace(self) -> budget.Pace:
         (evaluations, elapsed_s), peers = self._progress(), self._repeats.evaluators()
@@ -150,12 +155,21 @@ class Contests:
     async def _begin(self, contest: Contest, plan: Plan) -> Contest:
         if not (leaders := [label.id for label in reversed(self._index.ranking[-MOST_ARMS:])]):
             return contest.ended()
-        if centre := self._centre():  # its one draw seldom leads, though it is mostly better than any of its samples
-            with self._ctx.bundles.holding([centre.bundle]):
-                if await self._writer.write(centre, submitted=True, others_wait=True):
-                    leaders = list(dict.fromkeys([centre.id, *leaders[:RIVALS]]))
-                    plan = Plan(plan.size, 2, min(plan.per_peer, HASTY_PER_PEER))
+        if (centre := self._centre()) and await self._archive(centre):
+            leaders = list(dict.fromkeys([centre.record.id, *leaders[:RIVALS]]))
+            plan = Plan(plan.size, 2, min(plan.per_peer, HASTY_PER_PEER))
         return replace(contest.begun(leaders, plan, self._ctx.sign), evaluations=self._progress()[0])
+
+    async def _begin_alone(self, contest: Contest, centre: Centre, size: int) -> Contest:
+        if not await self._archive(centre):
+            return contest
+        arms = (Arm(centre.record.id),)
+        return replace(contest, arms=arms, rounds=(size,), takeovers=0, per_peer=HASTY_PER_PEER, merit=centre.merit)
+
+    async def _archive(self, centre: Centre) -> bool:
+        """Its one draw seldom leads, though it is mostly better than any of its samples."""
+        with self._ctx.bundles.holding([centre.bundle]):
+            return bool(await self._writer.write(centre.record, submitted=True, others_wait=True))
 
     async def _take_over(self, contest: Contest) -> Contest:
         """The wait grows, so that two peers which both take themselves for the hub let each other work."""
