@@ -678,7 +678,7 @@ These are looser. Those marked * had no entry here.
 | The checker of members* | That an observer votes, or counts in the majority that retires or finishes | It follows the new rule, by a formula of its own |
 | The plateau of `test_wide_island.py`* | A share under 0.01, and under 5% of all pushes in the last 20 s of 120. Now 0.05, and 15% in the last 40 s | Too weak for "the pushes stop". They nearly do: 9% fall in the last 200 s of 300 |
 | The fatal wide child* | Under 6 deaths, all of one peer, and 40 evaluations after them. Now 7, of any peer, and 20 | It gave way to a bug, which is a known issue |
-| `tests/ring/test_distribution.py`* | That the exported network is better than a random one | It now tests only that the distribution survives, and that the winner's score is true |
+| `tests/ring/test_distribution.py`* | That the exported network is better than a random one | It demands that again, [with a higher bound](one-distribution.md#the-lander) |
 | `tests/ring/test_logs.py`* | Two reports of a resume, and the same lines after the stop | Slightly looser: two starts, and at least those lines |
 | `test_quiet.py` | With the default, 1.5 messages about claims for each evaluation, and 8 a second in all. Now 3, and no total | The wide island's real cost |
 | Random streams, in `tests/ring/test_evaluations.py` | Anything of the default, since it turns the wide island off | Narrower |

@@ -1,7 +1,7 @@
 """Seconds until a network of 2,132 weights lands, with evoring and with a plain evolution strategy in a process pool.
 
-It needs `gymnasium[box2d]`. The clock runs from the first episode. An answer is the plain strategy's mean, or the winner
-that a client reads, and it must have a mean return of 150 in 16 episodes that no search has seen.
+It needs `gymnasium[box2d]`. The clock runs from the first episode. An answer is the plain strategy's mean, or the
+winner that a client reads, and it must have a mean return of 150 in 16 episodes that no search has seen.
 """
 
 import math
@@ -78,7 +78,7 @@ def held_out(weights: Any) -> float:
 def plain(seed: int, cores: Sequence[int]) -> Answers:
     """OpenAI-ES with its usual settings: 32 mirrored pairs that share their seeds, a spread of 0.05, Adam at 0.02."""
     rng, began, due_s = np.random.default_rng(seed), time.monotonic(), 1.0
-    mean, first, second = rng.normal(0, 0.1, SIZE), 0.0, 0.0
+    mean, first, second = rng.normal(0, 0.1, SIZE), np.zeros(SIZE), np.zeros(SIZE)
     with multiprocessing.get_context("fork").Pool(len(cores)) as pool:
         for count in range(1, sys.maxsize):
             steps, seeds = rng.normal(size=(32, SIZE)), rng.integers(1000, 2**31, 32).tolist()
@@ -164,8 +164,12 @@ def main(*methods: str, cores: int = 4, machines: int = 1, seeds: int = 5, limit
         while (first := len(seconds)) < seeds:
             with ProcessPoolExecutor(len(places)) as pool:
                 cases = zip(range(first, seeds), places, strict=False)
-                seconds += [each.result() for each in [pool.submit(race, method, *case, machines, limit_s) for case in cases]]
-        print(f"{method}, {cores} cores: {statistics.median(seconds):.1f} s", *(f"{each:.1f}" for each in sorted(seconds)))
+                seconds += [
+                    each.result() for each in [pool.submit(race, method, *case, machines, limit_s) for case in cases]
+                ]
+        print(
+            f"{method}, {cores} cores: {statistics.median(seconds):.1f} s", *(f"{each:.1f}" for each in sorted(seconds))
+        )
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import pytest
 from evoring.model.winner import Measured
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.winner import budget
-from evoring.peer.winner.contest import Contest, Plan
+from evoring.peer.winner.contest import Arm, Contest, Plan
 
 IDS = [bytes([each]) for each in range(64)]
 
@@ -74,3 +74,19 @@ def test_a_run_of_weeks_has_few_contests_and_never_spends_ahead():
             contest, count = Contest(repeats=contest.repeats + plan.size, evaluations=evaluations), count + 1
         assert contest.repeats <= budget.allowed(evaluations) / 2
     assert evaluations > 1e9 and count < 130 and evaluations < 1.06 * contest.evaluations
+
+
+def test_an_improving_centre_is_measured_often_and_leaves_a_quarter_of_the_repeats_for_the_end():
+    contest, gaps = Contest(), []
+    for evaluations in (int(1.002**each) for each in range(10_500)):
+        if size := budget.for_a_centre(contest, evaluations):
+            gaps.append(min((evaluations - contest.evaluations) / 560, evaluations / (contest.evaluations or 1) / 1.06))
+            contest = Contest(repeats=contest.repeats + size, evaluations=evaluations)
+        assert contest.repeats <= 0.75 * budget.allowed(evaluations)
+    assert max(gaps) <= 1 and len(gaps) < 300 and evaluations < 1.06 * contest.evaluations
+
+
+def test_a_centre_without_rivals_that_mostly_fails_does_not_replace_the_winner():
+    alone = Contest(winner=Measured(b"old", b"0", -1.0, 0.1, 100, 0), arms=(Arm(b"new"),), rounds=(5,))
+    assert alone.after_measuring([2.0, 3.0, None, None, None], b"1", 1.0).winner.id == b"old"
+    assert alone.after_measuring([2.0, 3.0, 4.0, None, None], b"1", 1.0).winner.id == b"new"

@@ -75,6 +75,8 @@ def test_all_peers_draw_from_one_distribution_and_its_centre_is_the_winner(size)
     winner = last_status(search.run).winner
     assert winner.mean < -centre.terms.merit < 0.9  # which is that of its samples
     assert winner.repeats > 20
+    means = [each.fields["mean"] for each in events(search.run, "measured")]
+    assert len(means) >= 5 and means[:4] == sorted(means[:4], reverse=True)  # the winner has followed it
 
 
 @pytest.mark.parametrize("disk", ["intact", "old", "empty"])

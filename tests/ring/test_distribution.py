@@ -55,3 +55,4 @@ def test_it_outlasts_its_owner_all_peers_and_their_disks_and_its_winner_is_expor
     net = dict(np.load(out / "winner" / "arrays.npz"))
     scores = [episode(net, seed) for seed in range(200)]
     assert abs(np.mean(scores) - winner["mean"]) < 6 * np.std(scores) / np.sqrt(min(winner["repeats"], 200))
+    assert np.mean(scores) > 0.25  # a random network has about 0.05; see journal/one-distribution.md for the margin
