@@ -28,6 +28,7 @@ RECEIVERS = 3
 MOST_AT_ONCE = 64  # messages, so that a distant link is in use while the answers come back
 TRUSTED_S = 300.0
 AGAIN_S = (3.0, 24.0)  # after one measurement that was too low, and after many
+CROWDED_REST_S = 120.0
 FIRST_STEP_BYTES = 16_000
 ROUND_TRIP_S = 0.3
 
@@ -69,6 +70,7 @@ class Link:
         self._convening: asyncio.Task[None] | None = None
         self._counted_on = 0.0  # bytes a second, for the most that it has admitted lately
         self._counted_at = -math.inf
+        self._crowded_due = now() + CROWDED_REST_S  # when it measures for leaders even on a full core
         ctx.rpc.serve(Padding, lambda *_: True)
         ctx.rpc.serve(Prepare, self._on_prepare)
         ctx.rpc.serve(Convene, self._on_convene)
@@ -97,9 +99,11 @@ class Link:
     async def admits_leaders(self, size_bytes: int, is_stopping: bool) -> bool:
         """On a slow disk it waits for a measurement, since a refusal would cost another round of syncs.
 
-        Otherwise none is made for a run that is stopping, whose finish archives them all.
+        Otherwise none is made for a run that is stopping, whose finish archives them all. On a full core it is put off,
+        since it would measure the core, and fill it further.
         """
-        if is_stopping and not self._ctx.store.is_slow:
+        is_put_off = self._ctx.health.is_crowded and now() < self._crowded_due
+        if (is_stopping and not self._ctx.store.is_slow) or is_put_off:
             return bool(self.sends_in_time(size_bytes, math.inf))
         if self.sends_in_time(size_bytes, AGAIN_S[1]) is None and self._measuring and self._ctx.store.is_slow:
             await asyncio.wait([self._measuring], timeout=PROBE_S / 2)
@@ -133,7 +137,7 @@ class Link:
     async def _on_prepare(self, request: Prepare, sender: int) -> bool:
         part, is_busy = self._part_in(request.needed), self._preparing and not self._preparing.done()
         is_trusted = now() - self._measured_at < TRUSTED_S and _probe_bytes(part) <= self._probe_bytes
-        adds_nothing = is_trusted and not self._counted_on
+        adds_nothing = (is_trusted or self._ctx.health.is_crowded) and not self._counted_on
         if not (request.is_repeat or self._measuring or is_busy or adds_nothing or _is_dwarfed(part, request.needed)):
             self._preparing = self._ctx.spawn(self._work_up_to(part))
         return bool(self._preparing and (await asyncio.wait([self._preparing], timeout=ROUND_TRIP_S / 2))[1])
@@ -180,7 +184,7 @@ class Link:
             self._rest_s = min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
         elif needed >= self._refused or now() - self._refused_at > TRUSTED_S:
             self._rest_s = 0.0
-        self._measuring = None
+        self._measuring, self._crowded_due = None, now() + CROWDED_REST_S
 
     def _sharing(self) -> list[int]:
         """Its zone. Nothing says which of those share an uplink. Where none does, sending at once slows nobody."""

@@ -37,6 +37,7 @@ class Slowness:
         self._late_since = math.inf
         self._answers: deque[tuple[float, float]] = deque(maxlen=2 * ANSWERS)  # the round trip, and the other's delay
         self._well_looks = self._asking = 0
+        self._was_shared = False  # by the last peer that answered
         self._last_late_at = self._shared_until = self._asks_again_at = -math.inf
         ctx.rpc.serve(AskDelay, self._on_ask)
 
@@ -54,7 +55,8 @@ class Slowness:
             self._late_since = min(self._late_since, now())
             if now() - self._late_since >= LASTS_S and (cause := self._cause()):
                 self._declare(cause)
-            may_ask = 2 * ANSWERS - self._asking if now() > self._asks_again_at else 0
+            at_once = 1 if self._was_shared else 2 * ANSWERS
+            may_ask = at_once - self._asking if now() > self._asks_again_at else 0
             for peer in members.others(min(max(1, ANSWERS - len(self._answers)), may_ask)):
                 self._asking += 1
                 ctx.rpc.ask(peer, AskDelay(), ASK_S, functools.partial(self._note_answer, now()))
@@ -69,8 +71,9 @@ class Slowness:
 
     def _note_answer(self, asked_at: float, delay_s: float | None) -> None:
         self._asking -= 1
-        if delay_s == math.inf:  # asking would add to the load
-            self._asks_again_at = now() + LASTS_S
+        self._was_shared = delay_s == math.inf
+        if self._was_shared:  # asking would add to the load
+            self._asks_again_at = now() + min(max(LASTS_S, now() - self._late_since), PROBATION_S)
         if delay_s is not None and asked_at >= self._late_since:
             self._answers.append((now() - asked_at, delay_s))
 

@@ -5,10 +5,11 @@ caller at last do the work itself: in a large one, all callers doing so would tu
 There, a reader that finds the hub on a poor link goes on asking until it has two that are not.
 """
 
+import asyncio
 import enum
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Coroutine, Iterator
 
 from evoring.peer.context import Context
 from evoring.peer.membership.config import KEYS
@@ -17,6 +18,7 @@ from evoring.peer.waiting import first_successes
 
 RETRY_S = 0.2  # where packets are lost. Asking the same hub again starts no more work, as a hedge would
 TRIES_PER_HEDGE = 8  # at most
+CROWDED_WAITS = 3  # timeouts. The hub's round may take that long, and a caller that has gone would ask for another
 HUBS_ASKED = 3
 MOST_HUBS_TRIED = 12
 SMALL_RING = 32
@@ -32,6 +34,30 @@ class Hub(enum.IntEnum):
     SHARES = 6
 
 
+class Duty:
+    """Quorum rounds that the token's holder begins.
+
+    On a full core they outlast its turn, and those of a dozen holders would run at once, each slowing the others. There
+    a hub holds them, unless it is at that already. Nothing is lost by this, since each heartbeat asks again.
+    """
+
+    def __init__(self, ctx: Context, kind: type[Request[bool]], work: Callable[[], Coroutine[None, None, None]]) -> None:
+        self._ctx, self._kind, self._work = ctx, kind, work
+        self._task: asyncio.Task[None] | None = None
+        ctx.rpc.serve(kind, self._on_request)
+
+    async def see_to(self) -> None:
+        if not (self._ctx.health.is_crowded and await ask_hub(self._ctx, Hub.MEMBERS, self._kind(), 1.0, 2.0)):
+            await self._work()
+
+    def _on_request(self, request: Request[bool], sender: int) -> bool | None:
+        if self._ctx.members.margin < 0:
+            return None
+        if self._task is None or self._task.done():
+            self._task = self._ctx.spawn(self._work())
+        return True
+
+
 def usual_hub(ctx: Context, hub: Hub) -> int:
     return next(_trusted(ctx, hub), ctx.me)
 
@@ -39,7 +65,8 @@ def usual_hub(ctx: Context, hub: Hub) -> int:
 async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: float, timeout_s: float) -> Reply | None:
     health, usual = ctx.health, usual_hub(ctx, hub)
     tries = round(timeout_s / max(RETRY_S, hedge_s / TRIES_PER_HEDGE)) if health.loss_s and not health.is_crowded else 1
-    calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries) for peer in _in_turn(ctx, hub))
+    waits = CROWDED_WAITS if health.is_crowded else 1
+    calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries * waits) for peer in _in_turn(ctx, hub))
 
     def slack_s() -> float:
         if _minds_links(ctx, hub) and health.has_poor_link(usual):

@@ -27,6 +27,8 @@ from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.rpc.calls import Request
+from evoring.peer.rpc.hubs import Duty
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State
@@ -44,6 +46,10 @@ PROMOTION_PAUSES_S = (0.03, 0.1, 0.3, 0.0)
 PROMISED_PAUSES_S = (0.5,) * 30
 FAILURES_AT_THE_END = 5
 EXHAUSTED = "the search space has run out: no new structure could be bred"
+
+
+class TryToFinish(Request[bool], frozen=True):
+    pass
 
 
 class Termination:
@@ -73,6 +79,7 @@ class Termination:
         self._reconfigurer = reconfigurer
         self._wake = AutoResetEvent()
         self._finished = AutoResetEvent()
+        self._ending = Duty(ctx, TryToFinish, self._try_to_finish)
         register.listeners += [progress.follow_the_config, self.look, self._finished.set]
 
     @property
@@ -133,11 +140,14 @@ class Termination:
                 await self._wake.wait(3600)
 
     async def on_heartbeat(self) -> None:
-        """Once the run is ending, gathers done reports, and finishes it if it can."""
-        register, reconfigurer = self._register, self._reconfigurer
+        register = self._register
         is_ending = register.run_state.done or register.run_state.stop_reason
-        if register.finished or not (is_ending or self._stall_reason(self.rules, register.awaited)):
-            return
+        if not register.finished and (is_ending or self._stall_reason(self.rules, register.awaited)):
+            await self._ending.see_to()
+
+    async def _try_to_finish(self) -> None:
+        """Gathers done reports, and finishes the run if it can."""
+        register, reconfigurer = self._register, self._reconfigurer
         if not register.awaited and reconfigurer.has_slow_disks:
             reconfigurer.promise_ahead()  # while the leaders are being archived
         # Only after a majority has answered: a side that is cut off may not know who is awaited.

@@ -27,6 +27,7 @@ from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.ports import BEAT_S, TICK_S
 from evoring.peer.rpc.calls import Request
 from evoring.peer.rpc.heartbeat import Heartbeat, Identity, Mark
+from evoring.peer.rpc.hubs import Duty
 from evoring.peer.termination.clock import RunClock
 from evoring.peer.waiting import AutoResetEvent, first_successes, now, within
 
@@ -58,6 +59,10 @@ class BestCommitted(Request[None], frozen=True):
     best_score: float | None
 
 
+class HoldARound(Request[bool], frozen=True):
+    pass
+
+
 class Defer(Request[bool], frozen=True):
     """Will you see to it that there is a token, and one that is no lower than this?"""
 
@@ -84,6 +89,7 @@ class TokenRing:
         self._arrived = AutoResetEvent()
         self._heard = AutoResetEvent()
         self._awaited = NOBODY
+        self.hold_a_round = Duty(ctx, HoldARound, self._hold_a_round).see_to
         register.listeners.append(self._on_run_state)
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Token, self._on_token)
@@ -174,7 +180,7 @@ class TokenRing:
         self.on_heartbeat(Heartbeat(mark, self._ctx.me, self.best_score, self._register.run_state.digest()))
         return mark
 
-    async def hold_a_round(self) -> None:
+    async def _hold_a_round(self) -> None:
         """For the holder whose heartbeat has shown that a quorum round is due."""
         await self._register.read_with_writeback(thorough=True)
         self._ctx.rpc.tell([self._likely_holder()], BestCommitted(self.best_score))
