@@ -64,7 +64,8 @@ class Reconfigurer:
 
     @property
     def has_slow_disks(self) -> bool:
-        return self._ctx.store.patience_s > SLOW_DISK_S
+        """On a full core, writes are late like all else. The rounds that would save a sync cost more than it does."""
+        return self._ctx.store.patience_s > SLOW_DISK_S + self._ctx.health.slack_s * self._ctx.health.is_crowded
 
     @property
     def holds_a_promise(self) -> bool:

@@ -104,4 +104,5 @@ def _in_turn(ctx: Context, hub: Hub) -> Iterator[int]:
 
 def _trusted(ctx: Context, hub: Hub) -> Iterator[int]:
     members, key = ctx.members, hub * KEYS // len(Hub)
-    return (peer for peer in members.widest_first(members.position_of(key.to_bytes(8))) if peer not in members.suspects)
+    doubted = () if ctx.health.is_crowded else members.suspects  # on a full core each would choose another hub
+    return (peer for peer in members.widest_first(members.position_of(key.to_bytes(8))) if peer not in doubted)
