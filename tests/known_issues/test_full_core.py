@@ -35,6 +35,6 @@ def test_a_ring_on_one_slow_core_is_soon_back_to_normal(monkeypatch, seed):
         progress="TimeoutError|with 503|never logged|after the last fault",
         remedies="has not finished",
         P8=r"called only \d+ ranks exact",
-        P5="never finished|could finish from",
-        members="shows epoch|as unreachable",
+        P5="could finish from",
+        members="as unreachable",
     )

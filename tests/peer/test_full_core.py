@@ -4,10 +4,14 @@ import asyncio
 
 from msgspec.structs import replace
 
+from evoring.peer.archive import link
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.rpc.health import Health
 from evoring.peer.search import records
 from evoring.peer.search.outcomes import Outcomes
+from evoring.peer.termination.finish import Termination
+from evoring.proving.history import Event
+from evoring.proving.sim import simulate
 from tests.peer.fixtures.waiting import run
 from tests.peer.watched import calm, watch
 
@@ -76,3 +80,28 @@ def test_a_swamped_peer_breeds_no_slow_evaluations_ahead(monkeypatch):
     scenario = calm(3, duration_s=10, settle_s=5)
     watch(replace(scenario, workload=replace(scenario.workload, cost_s=0.8, fill_cost_s=0.8)), look)
     assert max(ahead) == 0
+
+
+def test_a_full_core_puts_off_measuring_the_link_but_archives_its_leaders_in_the_end(monkeypatch):
+    lag_always(monkeypatch, 0.03)
+    monkeypatch.setattr(link, "CROWDED_REST_S", 25.0)
+    scenario = calm(4, duration_s=50, settle_s=5)
+    seen = simulate(replace(scenario, clients=replace(scenario.clients, per_second=0)))
+    archived = [each.time for each in seen.history.all(Event) if each.event == "archived"]
+    assert 20 < min(archived) < seen.zero_s + 50
+
+
+def test_on_a_full_core_one_peer_at_a_time_tries_to_finish(monkeypatch):
+    try_to_finish, trying, most = Termination._try_to_finish, [], []
+
+    async def slowly(ending):
+        trying.append(ending)
+        most.append(len(trying))
+        await asyncio.sleep(6)
+        await try_to_finish(ending)
+        trying.remove(ending)
+
+    lag_always(monkeypatch, 0.03)
+    monkeypatch.setattr(Termination, "_try_to_finish", slowly)
+    watch(calm(6, duration_s=5, settle_s=5))
+    assert max(most) == 1

@@ -99,8 +99,8 @@ class Link:
     async def admits_leaders(self, size_bytes: int, is_stopping: bool) -> bool:
         """On a slow disk it waits for a measurement, since a refusal would cost another round of syncs.
 
-        Otherwise none is made for a run that is stopping, whose finish archives them all. On a full core it is put off,
-        since it would measure the core, and fill it further.
+        Otherwise none is made for a run that is stopping, whose finish archives them all. On a full core it is put
+        off, since it would measure the core, and fill it further.
         """
         is_put_off = self._ctx.health.is_crowded and now() < self._crowded_due
         if (is_stopping and not self._ctx.store.is_slow) or is_put_off:

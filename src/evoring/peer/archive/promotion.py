@@ -15,7 +15,7 @@ from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore, Label, Segment
 from evoring.peer.archive.writes import Writer
-from evoring.peer.consensus.reconfigure import SLOW_DISK_S
+from evoring.peer.consensus.reconfigure import has_slow_disks
 from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Span
@@ -129,7 +129,7 @@ class Promoter:
         archived = [each for each in copied if not self._ctx.members.placement.lack_a_machine(holders[each.id])]
         for score, id, *_ in (each for each in archived if not each.is_repeat):
             self._ctx.log("archived", id=id.hex(), fitness=score * self._ctx.sign + 0.0, holders=holders[id])
-        if archived and self._ending_since < math.inf and self._ctx.store.patience_s > SLOW_DISK_S + self._ctx.health.slack_s * self._ctx.health.is_crowded:
+        if archived and self._ending_since < math.inf and has_slow_disks(self._ctx):
             self._index.add(each._replace(retention=Retention.ARCHIVED) for each in archived)
             self._ctx.spawn(self._polls.refresh())
         if archived:

@@ -24,6 +24,11 @@ SLOW_DISK_S = 1.0
 Propose = Callable[[Committed], Config]
 
 
+def has_slow_disks(ctx: Context) -> bool:
+    """On a full core, writes are late like all else. The rounds that would save a sync cost more than it does."""
+    return ctx.store.patience_s > SLOW_DISK_S + ctx.health.slack_s * ctx.health.is_crowded
+
+
 class Reconfigurer:
     def __init__(self, ctx: Context, register: Register) -> None:
         self.last_decided: Version | None = None  # by this peer
@@ -64,8 +69,7 @@ class Reconfigurer:
 
     @property
     def has_slow_disks(self) -> bool:
-        """On a full core, writes are late like all else. The rounds that would save a sync cost more than it does."""
-        return self._ctx.store.patience_s > SLOW_DISK_S + self._ctx.health.slack_s * self._ctx.health.is_crowded
+        return has_slow_disks(self._ctx)
 
     @property
     def holds_a_promise(self) -> bool:

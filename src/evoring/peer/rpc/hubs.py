@@ -41,7 +41,9 @@ class Duty:
     a hub holds them, unless it is at that already. Nothing is lost by this, since each heartbeat asks again.
     """
 
-    def __init__(self, ctx: Context, kind: type[Request[bool]], work: Callable[[], Coroutine[None, None, None]]) -> None:
+    def __init__(
+        self, ctx: Context, kind: type[Request[bool]], work: Callable[[], Coroutine[None, None, None]]
+    ) -> None:
         self._ctx, self._kind, self._work = ctx, kind, work
         self._task: asyncio.Task[None] | None = None
         ctx.rpc.serve(kind, self._on_request)
