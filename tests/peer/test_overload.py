@@ -11,7 +11,7 @@ from evoring.peer.archive import leaderboard
 from evoring.peer.consensus.recovery import Recovery
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members, MemberState
-from evoring.peer.rpc import calls, hubs
+from evoring.peer.rpc import calls
 from evoring.peer.rpc.health import MAX_SLACK_S, Health
 from evoring.peer.waiting import Batcher, in_turn, now
 from evoring.proving.check.facts import Facts
@@ -184,6 +184,5 @@ def test_a_start_waits_while_slow_peers_keep_catching_up_so_that_none_says_lost(
 def test_the_checker_catches_timeouts_that_ignore_the_load(monkeypatch):
     monkeypatch.setattr(Health, "slack_s", 0.0)
     monkeypatch.setattr(Health, "distance_s", lambda health, peer: 0.0)
-    monkeypatch.setattr(hubs, "CROWDED_WAITS", 1)
     history = simulate(replace(load("crowded-reads"), finish_within_s=1)).history
     assert any("over 30 s after" in breach.message for breach in lasting_overload(Facts(history)))

@@ -56,7 +56,7 @@ class Slowness:
             if now() - self._late_since >= LASTS_S and (cause := self._cause()):
                 self._declare(cause)
             at_once = 1 if self._was_shared else 2 * ANSWERS
-            may_ask = at_once - self._asking if now() > self._asks_again_at else 0
+            may_ask = max(0, at_once - self._asking) if now() > self._asks_again_at else 0
             for peer in members.others(min(max(1, ANSWERS - len(self._answers)), may_ask)):
                 self._asking += 1
                 ctx.rpc.ask(peer, AskDelay(), ASK_S, functools.partial(self._note_answer, now()))
