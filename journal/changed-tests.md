@@ -706,3 +706,5 @@ The expected failure on a full core now also accepts a late or missing finish, a
 The second reader of the growth agrees that this is looser, and that it records a regression: that test can no longer tell a ring that finishes on a full core from one that never does.
 
 `test_large_inherited_weights_are_repeated_by_rescore` demands that the winner is a child. A founder near the optimum once won, rightly and with an honest mean. Its founders now score far below any child. That change has had no second reader.
+
+The expected failure on a full core no longer accepts a run that never finishes, or a peer in an old epoch. It still accepts a late finish, few exact ranks and a live peer shown as down, which [some seeds show](overload.md#the-finish-on-a-full-core).

@@ -107,3 +107,30 @@ The last column ran on other machines. Whether they or the code made booting slo
   share until there is a floor. Simulated with 140 peers on 2 cores, that took the results copied from 2,248 to 1,091, and those archived from 1,871 to 210.
   On `b69b13e` the real launch then copied 2,600 results in 9 s, and passed. It is one run, on other machines that booted 20 s sooner, so its clients began after that burst and not in it.
 - **The checker's hang** reproduced on these logs. It worked out every repair of every leader for every `top`, and walked the ring at each step. It now stops at the first holder that will do.
+
+## The finish on a full core
+
+With 48 simulated peers on one slow core (`tests/known_issues/test_full_core.py`), a stopped run finished far later than in 0.5.0, or never. Counting messages by kind, and listing every poll with its caller, showed four causes:
+
+- **The link was measured by the whole zone.** On a full core a probe is always late, so it was repeated, and each time all 48 prepared and sent padding: a fifth of all messages. This was the regression. A crowded peer now puts off measuring for leaders for up to 2 minutes, and joins another's round only if it has admitted something. A submit is measured for as before.
+- **Rounds piled up.** A round took 10 s and the token moved on every 3 s, so up to 25 polls ran at once. This was in 0.5.0 too. A crowded holder now leaves its quorum rounds to a hub, which holds one at a time (`Duty`).
+- **Hubs worked for callers that had gone.** A caller waited 9 s for a round of 12, and then asked the next hub. It now waits three timeouts. Each peer also suspected other peers, so four served as one hub.
+- **Late writes passed for slow disks,** whose remedy is more rounds.
+
+| Each row adds to the one above | Seeds | From the stop to the finish, mean | Never finished | Evaluations a second |
+|---|---|---|---|---|
+| 0.5.0 | 8 | 39 s | 0 | 19.5 |
+| Before | 8 | 91 s | 3 | 12.4 |
+| One round at a time | 8 | 61 s | 2 | 12.3 |
+| Callers wait for the hub | 8 | 63 s | 0 | 12.7 |
+| The link is not measured for leaders | 8 | 48 s | 0 | 16.8 |
+| Fewer questions about slowness | 8 | 37 s | 0 | 18.0 |
+| The link is only put off | 16 | 44 s | 0 | 17.8 |
+| All agree on the hubs | 16 | 43 s | 0 | 18.0 |
+| No slow disks | 16 | 40 s | 0 | 18.0 |
+| The same, on later code | 16 | 43 s | 0 | 18.0 |
+
+One seed varies by 10 s, so the last five rows do not differ for sure. Keeping the token until its rounds have ended was rejected by arithmetic: the holder has a 48th of the core, and one heartbeat takes it 3 s.
+Spacing an idle peer's deltas by the slack gained 1 s, and was removed.
+
+**What is left.** The finish comes over 32 s after the stop on 6 seeds of 16, against 2 of 8 in 0.5.0. The core stays full after the stop, and peers that came back empty take up to 40 s to restore, which the finish must await.
