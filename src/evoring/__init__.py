@@ -5,8 +5,9 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from evoring.client import Client
+    from evoring.evaluate.breeders.island import Island, island
     from evoring.evaluate.trial import Trial, trial
-    from evoring.model.candidate import Candidate, Infeasible, Problem, Pruned, Result, Structure
+    from evoring.model.candidate import Candidate, Child, Infeasible, Problem, Pruned, RateLimited, Result, Structure
     from evoring.model.errors import EvoringError, NotFound
     from evoring.optimize.api import maximize, minimize
     from evoring.optimize.commands.command import Command
@@ -17,8 +18,10 @@ else:
     # Peers and evaluators import this package too, and should not pay for HTTP, TLS or numpy.
     _LAZY = {
         **dict.fromkeys(
-            ["Candidate", "Infeasible", "Problem", "Pruned", "Result", "Structure"], "evoring.model.candidate"
+            ["Candidate", "Child", "Infeasible", "Problem", "Pruned", "RateLimited", "Result", "Structure"],
+            "evoring.model.candidate",
         ),
+        **dict.fromkeys(["Island", "island"], "evoring.evaluate.breeders.island"),
         **dict.fromkeys(["Array", "Choice", "Float", "Int", "List"], "evoring.optimize.space"),
         **dict.fromkeys(["EvoringError", "NotFound"], "evoring.model.errors"),
         "Client": "evoring.client",
@@ -44,6 +47,7 @@ else:
 __all__ = [
     "Array",
     "Candidate",
+    "Child",
     "Choice",
     "Client",
     "Command",
@@ -52,14 +56,17 @@ __all__ = [
     "FunctionProblem",
     "Infeasible",
     "Int",
+    "Island",
     "List",
     "NotFound",
     "Problem",
     "Pruned",
+    "RateLimited",
     "Result",
     "SearchResult",
     "Structure",
     "Trial",
+    "island",
     "load",
     "maximize",
     "minimize",

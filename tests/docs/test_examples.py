@@ -31,6 +31,7 @@ ALONE = {
     ),
     "docs/python.md": (WORKERS, "'kind': "),
     "docs/commands.md": ({"= 200": "= 12", "=200": "=12, workers=2", "--dir": "--peers 1 --dir"}, "'resistance': "),
+    "docs/language-models.md": ({"cost = 0.2": "cost = 0.03"}, "has spent its cost of 0.03"),
     "docs/networks.md": ({"10_000": "200, workers=2"}, "(40, 32)"),
     "docs/objectives.md": ({"00)": "00, workers=2)"}, "'width': "),
     "docs/report.md": ({"evaluations=100": "evaluations=10, workers=1"}, "'units': "),

@@ -23,7 +23,9 @@ STARTED = {  # by the state before
     "finished": "The run has finished. `evoring continue` takes it up again.",
 }
 
-Rule = Literal["evaluations", "evaluations_per_peer", "duration_s", "target_fitness", "evaluations_without_improvement"]
+Rule = Literal[
+    "evaluations", "evaluations_per_peer", "duration_s", "target_fitness", "evaluations_without_improvement", "cost"
+]
 
 
 @Parameter(name="*")
@@ -36,6 +38,7 @@ class RuleChanges:
     evaluations_without_improvement: Annotated[
         int | None, Parameter(help="Stop once the best has not improved in this many, ring-wide.")
     ] = None
+    cost: Annotated[float | None, Parameter(help="Stop once the problem has reported this cost, ring-wide.")] = None
     remove: Annotated[
         tuple[Rule, ...], Parameter(help="Drop a rule. Rules that are neither given nor removed stay as they are.")
     ] = ()

@@ -54,6 +54,7 @@ _RECURRING = {
     "evaluation_failed": "Warning: an evaluation failed (the event log has each failure): {error}",
     "disk_error": "Warning: the disk fails: {error}",
     "evaluation_paused": "Warning: evaluation waits, since no disk in reach can save the results.",
+    "rate_limited": "Breeding has met a rate limit, and slows down.",
     "import_waits": "Warning: the old run's results cannot be imported just now: {error}",
     "not_updated": "Warning: cannot take up the latest snapshot: {message}",
     "refused": "Warning: {message}",

@@ -84,6 +84,8 @@ def one_line(status: Status) -> str:
 
 def candidate(view: Ranked) -> str:
     fields = msgspec.to_builtins(view)
+    if "notes" in fields:
+        del fields["origin"]["notes"]
     return _table(
         {name: value if name == "id" else json.dumps(value, ensure_ascii=False) for name, value in fields.items()}
     )
@@ -113,6 +115,7 @@ def rules(stop: StopRules) -> str:
         f"after {stop.evaluations:,} evaluations" if stop.evaluations else "",
         f"after {stop.evaluations_per_peer:,} evaluations a peer" if stop.evaluations_per_peer else "",
         f"after {duration(stop.duration_s)}" if stop.duration_s else "",
+        f"at a cost of {stop.cost:,.10g}" if stop.cost else "",
         f"at a fitness of {stop.target_fitness:g}" if stop.target_fitness is not None else "",
         f"after {stall:,} evaluations without improvement" if (stall := stop.evaluations_without_improvement) else "",
     ]
@@ -142,7 +145,8 @@ def progress(status: Status) -> str:
     failed = ", ".join(f"{count:,} {name}" for name, count in counts.items() if count)
     failed = failed and f" ({failed})"
     rate = f", now {status.evaluations_per_minute:,.0f} a minute" if status.state == "running" else ""
-    return f"{status.evaluations:,} evaluations{failed} in {duration(status.elapsed_s)}{rate}"
+    cost = f" at a cost of {status.cost:,.10g}" if status.cost else ""
+    return f"{status.evaluations:,} evaluations{failed} in {duration(status.elapsed_s)}{cost}{rate}"
 
 
 def _age(status: Status) -> str:

@@ -18,13 +18,15 @@ from typing import Any, SupportsFloat
 
 import msgspec
 
-from evoring.evaluate import batches
+from evoring.evaluate import batches, children
+from evoring.evaluate.breeders import island
 from evoring.evaluate.no_parents import NoParents
 from evoring.evaluate.seeding import Seeded, rescored
 from evoring.evaluate.traits import later_figures, measured
 from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
-from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, Structure, fitness_of, structure_id
+from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, Structure, fitness_of
+from evoring.model.costs import Receipt, checked_cost
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.generations import QUESTION, Distribution, Draw, decode_question
 from evoring.model.record import Record, Traits, seal, shown
@@ -136,6 +138,7 @@ def load(settings: ProblemSettings, folder: str = "") -> Problem:
     os.chdir(folder or settings.directory or os.curdir)
     if not settings.is_pitch:  # which has no code there, and may be joined from a folder that others can write
         sys.path.insert(0, os.getcwd())
+    island.outside_a_call = island.Island() if settings.breeders else None
     _refuse_a_clash(module_name.partition(".")[0])
     try:
         module = importlib.import_module(module_name)
@@ -176,8 +179,12 @@ def identity_of(problem: Problem) -> dict[str, str]:
 
 def breed(problem: Problem, rng: Random, parents: Sequence[Parent]) -> tuple[bytes, bytes]:
     """A new structure's id and JSON."""
+    return child_of(problem, rng, parents)[:2]
+
+
+def child_of(problem: Problem, rng: Random, parents: Sequence[Parent]) -> tuple[bytes, bytes, Receipt | None]:
     if parents and parents[0].id == QUESTION:
-        return _answer(problem.distribution, *map(_candidate, parents))  # type: ignore[attr-defined]
+        return *_answer(problem.distribution, *map(_candidate, parents)), None  # type: ignore[attr-defined]
     if not parents:
         return _named(problem.random(rng))
     is_lazy = len(parents) > 2 and getattr(problem, "takes_lazy_parents", False)
@@ -188,20 +195,20 @@ def _answer(distribution: Distribution, question: Candidate, *parents: Candidate
     """In place of a child's JSON; see `model.generations`."""
     if isinstance(asked := decode_question(question.weights), Draw):
         tag, structure = distribution.sample(parents[0], asked)
-        id, encoded = _named(structure)
+        id, encoded, _ = _named(structure)
         return id, msgspec.msgpack.encode((tag, encoded))
     generation, members = parents[0] if asked.has_generation else None, parents[asked.has_generation :]
     return QUESTION, msgspec.msgpack.encode(distribution.advance(generation, members, asked))
 
 
-def _named(structure: Structure) -> tuple[bytes, bytes]:
-    if job.fault:
-        raise job.fault
-    id = structure_id(structure)
-    encoded = _encode_structure(structure)
-    if len(encoded) > 2 * limits.STRUCTURE_BYTES:  # "1.0," takes twice the room of its canonical form
-        raise InvalidInput(f"the structure takes {len(encoded)} bytes; the limit is {limits.STRUCTURE_BYTES}")
-    return id, encoded
+def _named(made: object) -> tuple[bytes, bytes, Receipt | None]:
+    return children.named(made if type(made) in _CONTAINERS else children.awaited(made), job.fault)
+
+
+def paid(origin: Origin, receipt: Receipt | None) -> Origin:
+    if receipt and (receipt.cost or receipt.notes):
+        return msgspec.structs.replace(origin, notes=receipt.notes, breeding_cost=receipt.cost)
+    return origin
 
 
 def evaluate(
@@ -254,19 +261,24 @@ def checked(result: object, settings: ProblemSettings) -> Checked:
     if type(metrics) is not dict or metrics:
         metrics = _metrics(metrics)
     files = None if result.files is None else source_of(result.files, weights)
-    return Checked(fitness + 0.0, weights, metrics, files, traits=traits)
+    cost = 0.0 if result.cost is _PLAIN.cost else checked_cost(result.cost)
+    return Checked(fitness + 0.0, weights, metrics, files, cost=cost, traits=traits)
 
 
 def sealed(
     id: bytes, structure: bytes, parents: Sequence[Parent], result: Checked, origin: Origin, may_bundle: bool = True
 ) -> Record:
     """For a result of `score`."""
-    origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex(), origin.snapshot)
+    lineage = parents[0].lineage if parents else id.hex()
+    origin = msgspec.structs.replace(origin, lineage=lineage)
+    origin = msgspec.structs.replace(origin, evaluation_cost=result.cost) if result.cost else origin
     bundle, ids = None, tuple([parent.id for parent in parents])
     if may_bundle and (result.files or len(result.weights) > limits.INLINE_BYTES):
         bundle, result = pack(result), msgspec.structs.replace(result, weights=b"")
     if parents and parents[0].id == id:
-        ids = tuple(map(bytes.fromhex, parents[0].candidate().parents))
+        old = parents[0].candidate()
+        ids = tuple(map(bytes.fromhex, old.parents))
+        origin = paid(origin, old.origin.receipt if old.origin else None)
     return seal(id, structure, ids, result, origin, result.traits, bundle)
 
 
@@ -374,14 +386,5 @@ def _encodable(text: str) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
-def _plain(value: object) -> object:
-    """Subclasses of the JSON scalars, such as numpy's float64."""
-    for scalar in (float, int, str):
-        if isinstance(value, scalar):
-            return scalar(value)
-    raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}")
-
-
 _candidate = Parent.candidate
 _decode_structure = msgspec.json.Decoder().decode
-_encode_structure = msgspec.json.Encoder(enc_hook=_plain).encode

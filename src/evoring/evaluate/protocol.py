@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.workers.arena import Block
 from evoring.model.candidate import Metrics
+from evoring.model.costs import Receipt
 from evoring.model.record import Bundle, Record, Subject, Traits
 from evoring.system import taps
 from evoring.system.framing import LENGTH
@@ -65,7 +66,7 @@ BOARD_BYTES = 48
 
 # The fields of `Breed` and `Evaluate`. Parents go as the count for each child, and all their names; see `parents`.
 BreedOrder = tuple[int, str, list[int], bytes]  # the seed is in hex, as it may not fit 64 bits
-EvaluateOrder = tuple[int, list[bytes], list[bytes], list[float], list[int], bytes, float, int]
+EvaluateOrder = tuple[int, list[bytes], list[bytes], list[float], list[int], bytes, float, int, dict[bytes, Receipt]]
 
 
 class TrialFields(ctypes.Structure):
@@ -191,6 +192,7 @@ class Children(Message, frozen=True):
     ids: list[bytes]
     structures: list[bytes]
     seconds: float
+    receipts: dict[int, Receipt] = {}
 
 
 class Scored(Message, frozen=True):
@@ -210,6 +212,7 @@ class Scored(Message, frozen=True):
     traits: Traits | None = None
     subject: Subject | None = None  # only in a spool
     missed_parents: bool = False  # for `Reproduce`; see `no_parents`
+    cost: float = 0.0
 
 
 def settled(doubted: Scored, record: Record) -> Scored:
@@ -275,6 +278,8 @@ class Raised(Message, frozen=True):
     lacks: Bundle | None = None  # a parent's, which was missing or damaged, and so interrupted the job
     subject: Subject | None = None  # only in a spool
     may_fill_the_disk: bool = False  # with its own checkpoints
+    cost: float = 0.0
+    rest_s: float | None = None  # as in `Failed`
 
 
 Request = Start | Amend | Leave | Reproduce | Invent | Inspect | Hash | Resume

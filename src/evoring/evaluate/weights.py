@@ -9,6 +9,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from pathlib import Path
 from typing import BinaryIO
 
@@ -63,12 +64,15 @@ class Job:
 
 
 job = Job()
+current = ContextVar("job", default=job)  # each call of a breeder has its own
 
 
 def with_bundle(candidate: Candidate, bundle: Bundle) -> Candidate:
+    job = current.get()
+
     def load() -> bytes | Path:
-        with _opened(bundle) as stream:
-            return _unpacked(stream, bundle) if bundle.is_folder else read_weights(stream, bundle)
+        with _opened(bundle, job) as stream:
+            return _unpacked(stream, bundle, job) if bundle.is_folder else read_weights(stream, bundle)
 
     return unread(candidate, bundle, load)
 
@@ -117,7 +121,7 @@ class _Watched:
 
 
 @contextlib.contextmanager
-def _opened(bundle: Bundle) -> Iterator[_Watched]:
+def _opened(bundle: Bundle, job: Job) -> Iterator[_Watched]:
     with job.using():
         if (file := open_any(folder(), bundle.name, audit.Unwatched)) is None:
             raise BundleDamaged(bundle, "the file is missing")
@@ -125,7 +129,7 @@ def _opened(bundle: Bundle) -> Iterator[_Watched]:
             yield _Watched(file)
 
 
-def _unpacked(stream: _Watched, bundle: Bundle) -> Path:
+def _unpacked(stream: _Watched, bundle: Bundle, job: Job) -> Path:
     """The prefix says that these files are no input of the problem, and the lock that their user lives."""
     require_room(folder(), bundle.size)
     root = tempfile.mkdtemp(UNPACKED, protocol.SCRATCH_PREFIX, folder())

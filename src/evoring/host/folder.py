@@ -24,6 +24,7 @@ from evoring.model.syncing import sync, sync_name
 FORMAT_VERSION = 6
 EVENTS = "events.jsonl"
 SPOOL = "spool"
+CALLS = "calls"  # the breeders' spool
 TRIALS = "trials"
 GIVEN = "given.json"  # beside the folders of a local ring
 FUNCTION = "function.json"  # likewise, for a search by `minimize`

@@ -14,6 +14,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
+from evoring.evaluate.breeders.pool import BreederPool
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.memory import Memory, recall
 from evoring.evaluate.checks.state import Tested
@@ -26,7 +27,7 @@ from evoring.host import beside, oom
 from evoring.host.bundles.port import FileBundles
 from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile, Listener
-from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
+from evoring.host.folder import CALLS, DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.handover import Handovers
 from evoring.host.history.folder import HISTORY
 from evoring.host.history.log import HistoryLog
@@ -81,6 +82,7 @@ class Lifetime:
         self._started_s, self._http_address = int(time.time()), ""  # the ledger has whole seconds too
         self._variables, self._other_variables = same_variables(run, setup.folder.path, options.is_local)
         self._scrapes = Scrapes()
+        self._breeders = BreederPool(run.problem, setup.environment, setup.folder.path / CALLS, setup.relay)
         self._told_to_exit = asyncio.Event()
         self._is_hurried = False  # by Ctrl-C
         mode = 0o644 if options.events else 0o600  # a log that is put elsewhere is often for others to collect
@@ -131,6 +133,7 @@ class Lifetime:
                 is_local=self._options.is_local,
                 zone=self._options.zone,
                 behind_seeds=network.behind_seeds,
+                breeders=self._breeders,
                 history=history,
                 bundles=bundles,
                 merge_rungs=lambda lines: asyncio.to_thread(rungs.merge, self._setup.trials / rungs.FOLDER, lines),
@@ -193,6 +196,7 @@ class Lifetime:
         check.network.hear = culprits.hear
         pool = WorkerPool(self._setup.workers, self._run.identity, folder.path / SPOOL, check, culprits)
         held.callback(pool.close)
+        held.callback(self._breeders.close)
         return check, pool, culprits
 
     def _log_and_label(self, event: str, /, **fields: object) -> None:
@@ -254,7 +258,7 @@ class Lifetime:
                 self._share_word_of_the_finish(peer),
                 detain_until_gathered(peer, mark) if (mark := self._options.gathered) else _forever(),
                 self._rest_when_told(peer),
-                follow_project(self._run, self._setup, pool, self._log, self._in_use),
+                follow_project(self._run, self._setup, pool, self._breeders, self._log, self._in_use),
                 sweeper.run(),
                 oom.guard(cgroups, pool.pids, self._log) if (cgroups := cgroups_that_die_whole()) else _forever(),
             )
@@ -278,7 +282,9 @@ class Lifetime:
         within_s = options.leave_within_s * EVALUATING_SHARE or options.finish_within_s
         pool.give_notice(deadline := time.monotonic() + within_s, self._is_hurried)
         peer.pause()
-        while not options.leave_within_s and pool.is_worth_waiting_for and time.monotonic() < deadline:
+        while not options.leave_within_s and time.monotonic() < deadline:
+            if not (pool.is_worth_waiting_for or (self._breeders.is_busy and not self._is_hurried)):
+                break
             await asyncio.sleep(LOOK_S / 10)
             pool.give_notice(deadline, self._is_hurried)
 

@@ -7,6 +7,7 @@ import time
 from contextlib import suppress
 from functools import partial
 
+from evoring.evaluate.breeders.pool import BreederPool
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.workers.pool import WorkerPool
@@ -20,7 +21,9 @@ LOOK_S = 3.0
 LOOKS_PER_WARNING = 20
 
 
-async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog, in_use: InUse) -> None:
+async def follow_project(
+    run: Run, setup: Setup, pool: WorkerPool, breeders: BreederPool, log: EventLog, in_use: InUse
+) -> None:
     """Never returns. It looks on a thread that nobody waits for, as the run file may lie on a disk that hangs."""
     loop, ended = asyncio.get_running_loop(), threading.Event()
 
@@ -51,6 +54,7 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
                         old, workspace = workspace, Workspace(latest, setup.folder.path, pool.slots)
                         setup.later_workspaces.callback(workspace.close)
                         loop.call_soon_threadsafe(pool.reload, workspace.environment)
+                        loop.call_soon_threadsafe(breeders.reload, workspace.environment)
                         loop.call_soon_threadsafe(old.release)
                         tell("updated", snapshot=latest.snapshot)
                     in_use.snapshot, in_use.serial = latest.snapshot, update[1]

@@ -58,6 +58,7 @@ class Setup:
     endpoint: Endpoint
     http: socket
     workers: list[WorkerProcess]
+    environment: dict[str, str]  # theirs, but for the GPUs
     trials: Path
     relay: Relay
     workspace: Workspace
@@ -93,7 +94,7 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
         workers = start_workers(run.problem, environments, held, relay)
     except OSError as error:
         raise Unsure(f"cannot start an evaluator process: {error.strerror}") from None
-    return Setup(folder, endpoint, http, workers, trials, relay, workspace, later_workspaces)
+    return Setup(folder, endpoint, http, workers, environment, trials, relay, workspace, later_workspaces)
 
 
 def _trials_folder(run: Run, data: Path) -> Path:

@@ -167,6 +167,8 @@ def _would_finish(client: Client, status: Status, stop: StopRules) -> bool:
         return True
     if status.evaluations >= (stop.evaluations or math.inf) or status.elapsed_s >= (stop.duration_s or math.inf):
         return True
+    if status.cost >= (stop.cost or math.inf):
+        return True
     if (status.evaluations_since_improvement or 0) >= (stop.evaluations_without_improvement or math.inf):
         return True
     if stop.evaluations_per_peer and client.this_peer().evaluations >= stop.evaluations_per_peer:

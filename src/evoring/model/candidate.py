@@ -11,6 +11,7 @@ from typing import Any, Protocol, TypeAlias
 import msgspec
 
 from evoring.model import limits
+from evoring.model.costs import Receipt, checked_cost
 from evoring.model.errors import InvalidInput, NotFound
 
 Structure: TypeAlias = Any
@@ -31,6 +32,20 @@ _encode_sorted = msgspec.json.Encoder(order="sorted").encode
 class Infeasible(Exception):
     """Raised by a problem for a structure that breaks a constraint. It gets no fitness, and is no failure."""
 
+    cost = 0.0  # of finding that out, as in `Result`
+
+    def __init__(self, *args: object, cost: float = 0.0) -> None:
+        super().__init__(*args)
+        self.cost = checked_cost(cost)
+
+
+class RateLimited(Exception):
+    """Raised by `breed`, which is then called again later. That is no failure, and nor is an HTTP error 429."""
+
+    def __init__(self, retry_after_s: float | None = None) -> None:
+        super().__init__(retry_after_s)
+        self.retry_after_s = retry_after_s
+
 
 class Pruned(Infeasible):
     """Ends an evaluation early. It gets no fitness, and is no failure. `trial().report` raises it, and so may you."""
@@ -47,6 +62,15 @@ class Result(msgspec.Struct, frozen=True):
     files: str | os.PathLike[str] | None = None  # weights as a folder
     violation: float = 0.0  # by how much it breaks a constraint
     niche: Sequence[int] = ()  # its cell in the search's grid
+    cost: float = 0.0  # in the unit of `stop.cost`
+
+
+class Child(msgspec.Struct, frozen=True):
+    """What `breed` or `random` may return in place of a bare structure."""
+
+    structure: Structure
+    notes: Mapping[str, Any] = {}  # JSON values. They are no part of the id
+    cost: float = 0.0  # of making it, in the unit of `stop.cost`
 
 
 def fitness_of(result: Result) -> float:
@@ -68,6 +92,17 @@ class Origin(msgspec.Struct, frozen=True, omit_defaults=True):
     code: str  # a hash of the problem's source files
     lineage: str = ""  # the id of its founder: the ancestor, by first parents, that had no parents
     snapshot: str = ""  # the name of the project's snapshot that scored it; empty if its run has none
+    notes: dict[str, Any] = {}  # this and the next are its `Child`'s
+    breeding_cost: float = 0.0
+    evaluation_cost: float = 0.0
+
+    @property
+    def cost(self) -> float:
+        return self.breeding_cost + self.evaluation_cost
+
+    @property
+    def receipt(self) -> Receipt:
+        return Receipt(self.breeding_cost, self.notes)
 
 
 class Candidate(msgspec.Struct, frozen=True):
@@ -85,6 +120,15 @@ class Candidate(msgspec.Struct, frozen=True):
     violation: float = 0.0
     files: Path | None = None  # if its result had them: a read-only copy, which lasts until the problem returns
 
+    @property
+    def notes(self) -> dict[str, Any]:
+        return dict(self.origin.notes) if self.origin else {}
+
+    @property
+    def cost(self) -> float:
+        """Of breeding and evaluating it."""
+        return self.origin.cost if self.origin else 0.0
+
 
 class Problem(Protocol):
     """A search problem.
@@ -96,7 +140,8 @@ class Problem(Protocol):
 
     def random(self, rng: Random) -> Structure: ...
 
-    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure: ...
+    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
+        """It may return a `Child`, and may be `async`; see docs/language-models.md."""
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result: ...
 

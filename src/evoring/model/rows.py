@@ -10,8 +10,8 @@ from evoring.model.candidate import Metrics
 from evoring.model.gaps import NO_SESSION
 
 T = TypeVar("T")
-Outcome = Literal["ok", "failed", "infeasible", "pruned"]
-Purpose = Literal["search", "submit", "check", "import", "inherited"]
+Outcome = Literal["ok", "failed", "infeasible", "pruned", "duplicate"]
+Purpose = Literal["search", "submit", "check", "import", "inherited", "breed"]  # "breed": paid for, and not evaluated
 
 
 class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -34,6 +34,8 @@ class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     niche: tuple[int, ...] = ()
     violation: float = 0.0
     blob: str = ""  # the name of its weights, if they are a file
+    cost: float = 0.0  # of breeding and evaluating it, as the problem reported that
+    notes: dict[str, Any] = {}
 
     @property
     def structure(self) -> object:
@@ -70,6 +72,8 @@ class Block(msgspec.Struct, omit_defaults=True, gc=False):
     niches: dict[int, tuple[int, ...]] = {}
     violations: dict[int, float] = {}
     blobs: dict[int, str] = {}
+    costs: dict[int, float] = {}
+    notes: dict[int, dict[str, Any]] = {}
 
     def add_stretch(self, new: Stretch) -> None:
         if self.stretches and (last := self.stretches[-1]).number and last.number + last.rows == new.number:
@@ -134,6 +138,8 @@ class Block(msgspec.Struct, omit_defaults=True, gc=False):
             sparse(self.niches, ()),
             sparse(self.violations, 0.0),
             sparse(self.blobs, ""),
+            sparse(self.costs, 0.0),
+            [self.notes.get(offset) or {} for offset in offsets],
         ]
         return list(map(Evaluation, *columns))
 

@@ -9,6 +9,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from random import Random
+from typing import Any
 
 import msgspec
 
@@ -34,6 +35,8 @@ class Point(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     structure: msgspec.Raw | msgspec.UnsetType = msgspec.UNSET
     metrics: Metrics = {}
     time: float | None = None
+    cost: float = 0.0
+    notes: dict[str, Any] = {}
 
 
 class Sample(msgspec.Struct):
@@ -67,7 +70,15 @@ class Sample(msgspec.Struct):
             for row in rng.sample(rows, min(share, len(rows))):
                 self.drawn += 1
                 if row.fitness is not None and row.outcome == "ok" and row.purpose != "check" and not row.violation:
-                    fields = row.objectives, row.niche, row.structure_json.copy(), row.metrics, row.time
+                    fields = (
+                        row.objectives,
+                        row.niche,
+                        row.structure_json.copy(),
+                        row.metrics,
+                        row.time,
+                        row.cost,
+                        row.notes,
+                    )
                     self.points.append(Point(row.id, row.fitness, *fields))
                     if (room_bytes := room_bytes - len(msgspec.json.encode(fields))) < 0:
                         break

@@ -85,6 +85,10 @@ class ProblemSettings(Section, frozen=True):
     # points at once, and one of 100 floats scored 30 times as many a second. It is off since the function must be
     # written for that. Set it if one call scores many points in little more time than one. See journal/batches.md.
     batch: Annotated[int, Meta(ge=0, le=100_000)] = 0
+    # How many calls of `breed` a peer runs at once, apart from its evaluators. With a model that takes 11 s to answer,
+    # 32 raised the cores' use from 6% to 50%. At 0 the evaluators breed, which is far quicker for a cheap `breed`, and
+    # needs none that is safe for threads. Set it if `breed` waits for something. See journal/breeders.md.
+    breeders: Annotated[int, Meta(ge=0, le=limits.BREEDERS)] = 0
 
     def __post_init__(self) -> None:
         if (cells := math.prod(self.niches)) > limits.NICHES:
@@ -184,6 +188,7 @@ class StopRules(Section, frozen=True, omit_defaults=True):
     duration_s: Seconds | None = None
     target_fitness: Annotated[float, Meta(ge=-1e308, le=1e308)] | None = None
     evaluations_without_improvement: Count | None = None
+    cost: Annotated[float, Meta(gt=0, le=1e12)] | None = None  # the sum of all that `Child` and `Result` report
 
     @property
     def counts_evaluations(self) -> bool:
@@ -343,6 +348,7 @@ CONFIGURABLE = (
     "archive.size",
     "archive.disk_mb",
     "problem.timeout_s",
+    "problem.breeders",
     "members.retire_after_s",
     "fork.without",
 )

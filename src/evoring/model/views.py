@@ -62,6 +62,8 @@ class _Described(Listed, frozen=True):
 class Described(_Described, frozen=True, kw_only=True, omit_defaults=True):
     objectives: tuple[float, ...] = ()
     niche: tuple[int, ...] = ()
+    cost: float = 0.0  # these two sum up its `origin`
+    notes: dict[str, Any] = {}
 
 
 class Entry(Described, frozen=True):
@@ -329,6 +331,7 @@ class Status(View, frozen=True):
     evaluator_s: float = 0.0  # of the present members, from each launch of their processes
     recent_goodput: float | None = None  # this and the next are of the live peers' last minute
     recent_waste: dict[Waste, float] = {}
+    cost: float = 0.0  # the sum of all that the problem has reported
 
     @property
     def absent(self) -> list[int]:

@@ -469,7 +469,9 @@ class PeerApi:
 
 
 def _traits(summary: Summary) -> dict[str, Any]:
-    return {"objectives": traits.objectives, "niche": traits.niche} if (traits := summary.traits) else {}
+    is_paid = (origin := summary.origin) and (origin.cost or origin.notes)
+    paid = {"cost": origin.cost, "notes": origin.notes} if origin and is_paid else {}
+    return paid | ({"objectives": traits.objectives, "niche": traits.niche} if (traits := summary.traits) else {})
 
 
 def _fields(

@@ -42,7 +42,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.ports import Evaluator, Ports
+from evoring.peer.ports import Breeders, Evaluator, Ports
 from evoring.peer.reconfiguration.coordinator import Coordinator
 from evoring.peer.reconfiguration.joining import Joining
 from evoring.peer.reconfiguration.last_votes import LastVotes
@@ -119,7 +119,7 @@ class Node:
 
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
-        self._wire_the_search(scatter, ports.evaluator)
+        self._wire_the_search(scatter, ports.evaluator, ports.breeders)
         self.bulletin = Bulletin(
             ctx,
             self.state,
@@ -230,7 +230,7 @@ class Node:
         self.census: Census = Census(ctx, self.register, self.progress, lambda: self.watchdog.unheard())
         self.token = TokenRing(ctx, self.register, self.progress.clock, self._on_heartbeat)
 
-    def _wire_the_search(self, scatter: ScatterGather, evaluator: Evaluator) -> None:
+    def _wire_the_search(self, scatter: ScatterGather, evaluator: Evaluator, breeders: Breeders | None) -> None:
         """The ending looks at the breeder, and the breeder asks the ending, so some links are looked up late."""
         ctx, state, register, wake = self.ctx, self.state, self.register, AutoResetEvent()
 
@@ -253,8 +253,9 @@ class Node:
         self.records = Records(
             ctx, register, self.index, state, evaluator, lambda: self.termination.reason(), look, self.failures.log
         )
-        parts = self.replicator, self.migration, self.failures
-        self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.termination.allowance(), look)
+        parts = evaluator, breeders, state, self.replicator, self.migration, self.failures
+        self.breeder: Breeder = Breeder(ctx, *parts, wake, lambda: self.termination.allowance(), look)
+        self.breeder.calls.left_s = lambda: (ctx.run.stop.duration_s or math.inf) - self.progress.elapsed_s
         self.pushes: Pushes = Pushes(
             ctx,
             scatter,
@@ -266,16 +267,9 @@ class Node:
             lambda: self.progress.elapsed_s,
             lambda: self.breeder.evaluation_s,
         )
-        shares = Shares(
-            ctx,
-            scatter,
-            self.progress,
-            self.census,
-            self.claims,
-            state,
-            self.breeder,
-            lambda: self.termination.may_work(),
-        )
+        counts = self.progress, self.census, self.claims, state
+        shares = Shares(ctx, scatter, *counts, self.breeder, lambda: self.termination.may_work())
+        self.breeder.affordable = shares.affordable
         self.termination: Termination = Termination(
             ctx,
             register,

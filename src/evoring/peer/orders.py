@@ -8,13 +8,16 @@ An order goes to one worker. Its outcomes may come in several parts, and in any 
 import itertools
 import math
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 
 from evoring.model.candidate import Metrics
+from evoring.model.costs import Receipt
 from evoring.model.record import Record, Subject, Traits
 
 WITHDRAWN = "withdrawn"
+DUPLICATE = "its structure had been bred before"
 COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none
 
 Parents = tuple[Record, ...]  # of one child; none for a random structure
@@ -46,6 +49,7 @@ class Evaluate(msgspec.Struct, frozen=True, gc=False):
     floor: float = math.inf  # one with a higher score may be a leader, and is handed over within 0.2 s (P8)
     peer: int = 0  # for the results' origin
     urgent: bool = False  # a client is waiting
+    receipts: dict[bytes, Receipt] = {}  # by id, of the paid children
 
     @classmethod
     def one(
@@ -66,6 +70,7 @@ class Bred(msgspec.Struct, frozen=True, gc=False):
     ids: Sequence[bytes]
     structures: Sequence[bytes]  # JSON as the problem made it; an id is that of the canonical form
     seconds: float  # for all of them
+    receipts: dict[int, Receipt] = {}  # by job, of the paid children
 
     @property
     def jobs(self) -> range:
@@ -84,6 +89,7 @@ class Evaluated(msgspec.Struct, frozen=True, gc=False):
     snapshot: str = ""  # that scored them; see `Origin`
     code: str = ""  # likewise
     traits: dict[int, Traits] = {}  # by offset from `job`, of those that have any
+    costs: dict[int, float] = {}  # likewise
 
     @property
     def record(self) -> Record:
@@ -110,6 +116,7 @@ class Evaluated(msgspec.Struct, frozen=True, gc=False):
             parts[-1].snapshot,
             parts[-1].code,
             {start + at: each for start, part in placed if part.traits for at, each in part.traits.items()},
+            {start + at: each for start, part in placed if part.costs for at, each in part.costs.items()},
         )
 
 
@@ -124,6 +131,40 @@ class Failed(msgspec.Struct, frozen=True):
     began: bool = True  # False: it has no outcome, as its machine could not evaluate
     pruned: Metrics | None = None  # its last report, if it was; it is then `infeasible` too
     may_be_at_fault: bool = False  # the structure, although the job has no outcome
+    cost: float = 0.0
+    rest_s: float | None = None  # breeding has met a rate limit, which is no failure. 0: it names no time
+
+
+class FailedChild(msgspec.Struct, frozen=True):
+    id: bytes
+    structure: bytes
+    parents: tuple[bytes, ...]  # ids
+    error: str
+    traceback: str
+    notes: dict[str, Any]
+
+
+class Call(msgspec.Struct, frozen=True):
+    """Of `breed`, for one child, by a breeder."""
+
+    job: int
+    seed: int
+    island: int
+    parents: Parents
+    elites: Parents
+    failures: tuple[FailedChild, ...]
+    timeout_s: float
+
+
+class Answer(msgspec.Struct, frozen=True):
+    """The outcome of a `Call`, with all that a later process needs to know of that. It is stored in spools."""
+
+    job: int
+    island: int
+    parents: Parents  # the first two
+    bred: Bred | None = None
+    failed: Failed | None = None  # otherwise
+    is_last: bool = False  # the process that gave it should get no more calls
 
 
 class Details(msgspec.Struct, frozen=True, gc=False):
@@ -144,6 +185,8 @@ class Spooled(msgspec.Struct, frozen=True, gc=False):
     outcome: Record | Failed | float  # of a loser, the fitness
     details: Details | None = None
     is_submitted: bool = False  # as far as the saved state shows
+    cost: float = 0.0
+    receipt: Receipt | None = None  # as far as the saved state shows
 
 
 Job = Breed | Evaluate

@@ -19,7 +19,7 @@ from evoring.model.gaps import NO_SESSION, Count, Descent
 from evoring.model.record import Bundle, Record
 from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
-from evoring.peer.orders import Evaluate, Evaluated, Failed, Job, Output, Parents, Spooled
+from evoring.peer.orders import Answer, Call, Evaluate, Evaluated, Failed, Job, Output, Parents, Spooled
 from evoring.peer.timesheet import Reading
 
 T = TypeVar("T")
@@ -168,6 +168,25 @@ class Evaluator(Protocol):
 
         Raises DiskError.
         """
+
+
+class Breeders(Protocol):
+    """Runs calls of `breed`, all at once. They outlive the peer's process, and each has one answer unless the machine
+    goes down. That stays on this disk until `forget`."""
+
+    earlier: int  # how many calls of earlier processes still run
+
+    def submit(self, call: Call) -> None:
+        """Never blocks."""
+
+    async def salvage(self) -> list[Answer]:
+        """All that have not been forgotten. Call it first."""
+
+    async def answers(self) -> list[Answer]:
+        """Waits for new ones, or for a change of `earlier`."""
+
+    async def forget(self, jobs: Collection[int]) -> bool:
+        """Whether they are gone for good."""
 
 
 class EventLog(Protocol):
@@ -349,6 +368,7 @@ class Ports:
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
     bundles: Bundles = field(default_factory=Bundles)
     merge_rungs: MergeRungs = no_rungs
+    breeders: Breeders | None = None
     has_read_undeclared: Callable[[], bool] = bool  # these two are for backups, and block as `mark` does
     files_of_the_call: Callable[[], dict[str, bytes]] = dict
     behind_seeds: Callable[[], list[str]] = list  # all the addresses of the join addresses that are names of many

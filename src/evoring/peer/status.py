@@ -6,6 +6,7 @@ from typing import Literal
 
 from evoring.model import views, vitals
 from evoring.model.baseline import RESCORE, in_words
+from evoring.model.costs import PER_UNIT
 from evoring.model.vitals import NOTHING_NEW
 from evoring.peer import zone_status
 from evoring.peer.archive.budget import budget_of
@@ -76,6 +77,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
     missing = NOBODY if config.is_started else peerset.unpack(election.absent)
     total, former = node.progress.total, node.progress.former_total
     (share, waste), (recent_share, recent_waste) = goodput.shares(signs.spent), goodput.shares(signs.recent)
+    outcomes = {OUTCOMES[outcome]: count for outcome, count in signs.outcomes.items()}
     return views.Status(
         state=STATES[config.phase],
         peer=None if ctx.me == ANYONE else ctx.me,
@@ -116,6 +118,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         lineages=len(signs.heads) + signs.lineages,
         success_share=signs.successes / signs.breeders / 1000 if signs.breeders else None,
         pruned=total.pruned,
+        cost=node.progress_reporter.cost / PER_UNIT,
         former_recovered=former.recovered,
         former_lost=former.lost,
         in_flight=tuple(sorted(signs.in_flight, key=lambda each: -each.step)),
@@ -129,12 +132,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         recent_waste=recent_waste,
         zones=zone_status.zones(ctx),
         lost_zone=zone_status.lost_zone(ctx),
-        restarts=views.Restarts(
-            {OUTCOMES[outcome]: count for outcome, count in signs.outcomes.items()},
-            total.recovered,
-            total.lost,
-            signs.lost_state_at or None,
-        ),
+        restarts=views.Restarts(outcomes, total.recovered, total.lost, signs.lost_state_at or None),
     )
 
 
@@ -223,6 +221,8 @@ def _remaining_s(node: Node) -> float | None:
     totals = [rules.evaluations, rules.evaluations_per_peer and rules.evaluations_per_peer * node.ctx.members.size]
     rate = progress.evaluations_per_minute / 60
     estimates = [(total - node.progress_reporter.evaluations) / rate for total in totals if total and rate]
+    if rules.cost and (cost := node.progress_reporter.cost / PER_UNIT) and rate:
+        estimates.append((rules.cost / cost - 1) * node.progress_reporter.evaluations / rate)
     if rules.duration_s:
         estimates.append(rules.duration_s - progress.elapsed_s)
     return max(0.0, min(estimates)) if estimates else None

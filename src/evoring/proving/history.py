@@ -205,6 +205,13 @@ class Child(Item, frozen=True):
     recipe: Recipe | None = None
 
 
+class Paid(Item, frozen=True):
+    """The fitness log: a call of the problem that began then has cost this much."""
+
+    time: float
+    cost: float
+
+
 class Evaluation(Item, frozen=True):
     """The fitness log: an evaluation ran to its end. It is written before the ring hears of the result."""
 
@@ -406,7 +413,7 @@ class BareLoop(Item, frozen=True):
 
 AnyItem = (
     Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
-    | Child | Evaluation | Repeated | RecordRepeat | Unspooled
+    | Child | Paid | Evaluation | Repeated | RecordRepeat | Unspooled
     | Inherited | Call | Listing | Holdings | Unmatched | GivenUp | Outdone | Copies | Usage | WrongMachine
     | BareLoop | ClockOffset
 )  # fmt: skip

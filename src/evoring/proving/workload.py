@@ -47,6 +47,7 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     cost_s: Seconds = 0.8
     fill_cost_s: Seconds = 0.0005  # of a structure from `random`
     cost_spread: Share = 0.0  # a structure costs up to this share more or less than either
+    breeding_s: Seconds = 10.0  # the mean of a call, with `problem.breeders`
     weights_bytes: Annotated[int, Meta(ge=0, le=limits.WEIGHTS_BYTES)] = 25_000
     bundle_bytes: Annotated[int, Meta(ge=0)] = 0  # further weights, of which the simulator has only the size
     members: Count = 800  # of all the islands of one peer

@@ -37,6 +37,8 @@ COLUMNS = {
     "objectives": str,
     "niche": str,
     "violation": float,
+    "cost": float,
+    "notes": str,
 }
 Writer = Callable[[History, Path], None]
 
@@ -142,7 +144,7 @@ def _columns(batch: list[Evaluation], spell_json: Callable[[str], str]) -> dict[
     columns = {name: list(map(attrgetter(field), batch)) for name, field in fields.items()}
     columns["parents"] = list(map(" ".join, columns["parents"]))
     columns["structure"] = spelt(columns["structure"])
-    for name in ("metrics", "objectives", "niche"):
+    for name in ("metrics", "objectives", "niche", "notes"):
         columns[name] = spelt(map(_encode, columns[name]))
     return columns
 

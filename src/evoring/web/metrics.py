@@ -74,6 +74,7 @@ class _Families(Collector):
         yield self._family("ring_margin", "How many more voters can fail before the majority is gone.", status.margin)
         yield self._family("ring_evaluations", "Evaluations; a crash can roll some back.", status.evaluations)
         yield self._family("ring_counts_age_seconds", "Time since the peers reported the counts.", status.counts_age_s)
+        yield self._family("ring_cost", "The sum of the costs that the problem has reported.", status.cost)
         yield self._family("ring_failures", "Evaluations that failed.", status.failures)
         yield self._family("ring_evaluations_per_second", "The recent rate.", status.evaluations_per_minute / 60)
         yield self._family("ring_goodput_ratio", "Evaluator time that went into kept results.", status.goodput)

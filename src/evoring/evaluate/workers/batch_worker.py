@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from evoring.evaluate import batches, problem, protocol, weights
+from evoring.evaluate import batches, children, problem, protocol, weights
 from evoring.evaluate.problem import Checked, Parent
 from evoring.evaluate.protocol import HOLDS_RESULTS, MADE, RUNNING_JOB, Raised, Scored
 from evoring.evaluate.workers.parents import NAME_BYTES
@@ -27,7 +27,7 @@ _decode = msgspec.json.Decoder().decode
 
 class BatchWorker(Worker):
     def _evaluate_all(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
-        first, ids, structures, bars, counts, names, floor, peer = order
+        first, ids, structures, bars, counts, names, floor, peer, self._receipts = order
         if len(ids) == 1 or not self._taker.may_begin(first + len(ids) - 1):
             return super()._evaluate_all(order, may_prune)
         self._surroundings.set_variable("EVORING_PEER", str(peer))
@@ -42,7 +42,7 @@ class BatchWorker(Worker):
                     break
             start = sum(counts[:at]) * NAME_BYTES
             own = names[start : start + counts[at] * NAME_BYTES]
-            one = first + at, [ids[at]], [structures[at]], [bars[at]], [counts[at]], own, floor, peer
+            one = first + at, [ids[at]], [structures[at]], [bars[at]], [counts[at]], own, floor, peer, self._receipts
             super()._evaluate_all(one, may_prune)
         return 0.0
 
@@ -77,6 +77,7 @@ class BatchWorker(Worker):
             else:
                 is_infeasible = isinstance(result, Infeasible)
                 outcome = Raised(job, *problem.describe(result), seconds, is_infeasible, self._previous, id=id)
+                outcome = msgspec.structs.replace(outcome, cost=children.cost_of(result))
             lineage = parents[0].lineage if parents else id.hex()
             self._hand_over(outcome, floor, Subject(structure, tuple([each.id for each in parents]), lineage, made))
         self._channel.progress[MADE] = 0
@@ -135,6 +136,5 @@ class BatchWorker(Worker):
             finally:
                 if weights.job.has_used_any:
                     weights.job.end()
-        return Scored(
-            job, record, seconds, (), None, self._previous, not record, id, fitness, made, metrics, result.traits
-        )
+        figures = fitness, made, metrics, result.traits
+        return Scored(job, record, seconds, (), None, self._previous, not record, id, *figures, cost=result.cost)

@@ -223,8 +223,7 @@ class WorkerProcess:
             except OSError:
                 told = b""
             self._status = STATUS.unpack(told)[0] if told else -signal.SIGKILL  # without a word if its server died
-        code = self._status
-        return f"was killed by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with status {code}"
+        return ending_of(self._status)
 
     def release(self) -> None:
         """Ends the worker, and leaves its server for the next."""
@@ -295,6 +294,10 @@ def close_all(workers: Sequence[WorkerProcess]) -> None:
         worker.kill()
     for worker in workers:
         worker.close()
+
+
+def ending_of(code: int) -> str:
+    return f"was killed by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with status {code}"
 
 
 def cannot_load(settings: ProblemSettings, reason: str) -> InvalidInput:

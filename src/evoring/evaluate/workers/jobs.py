@@ -33,7 +33,7 @@ def part(order: Job, jobs: range) -> Job:
     if isinstance(order, Breed):
         return Breed(jobs.start, order.seed + (some.start << 64), order.parents[some])
     columns = order.ids[some], order.structures[some], order.parents[some], order.bars[some]
-    return Evaluate(jobs.start, *columns, order.floor, order.peer, order.urgent)
+    return Evaluate(jobs.start, *columns, order.floor, order.peer, order.urgent, order.receipts)
 
 
 class _Posted(msgspec.Struct, gc=False):
@@ -177,7 +177,8 @@ class JobQueue:
             priority, content = BREEDS, _encode((order.job, hex(order.seed), *parents))
         else:
             priority = URGENT if order.urgent else EVALUATIONS
-            content = _encode((order.job, order.ids, order.structures, order.bars, *parents, order.floor, order.peer))
+            columns = order.ids, order.structures, order.bars, *parents
+            content = _encode((order.job, *columns, order.floor, order.peer, order.receipts))
             self._evaluations += not order.urgent
         posted = _Posted(next(self._numbers), order, self.arena.put(content), len(order.jobs))
         self._orders[posted.number] = posted

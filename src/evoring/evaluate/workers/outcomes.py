@@ -43,7 +43,8 @@ class Outcomes:
         """The last may have been cut off their order."""
         if count := len(jobs := self._queue.unanswered(children.job, len(children.ids))):
             self._finish(jobs)
-            self._pool.emit(Bred(children.job, children.ids[:count], children.structures[:count], children.seconds))
+            ids, structures = children.ids[:count], children.structures[:count]
+            self._pool.emit(Bred(children.job, ids, structures, children.seconds, children.receipts))
 
     def take_results(self, rows: Sequence[Scored], by: Loaded) -> bool:
         """They are of several orders, and each order's are in turn. Whether it is time for the check's `recheck`."""

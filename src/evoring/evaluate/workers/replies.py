@@ -20,13 +20,14 @@ def evaluated(rows: Sequence[Scored], snapshot: str, code: str) -> Evaluated:
         snapshot,
         code,
         {row.job - first: row.traits for row in rows if row.traits},
+        {row.job - first: row.cost for row in rows if row.cost},
     )
 
 
 def spooled(entry: Scored | Raised) -> Spooled:
     if isinstance(entry, Raised):
         details = Details(entry.subject, entry.seconds) if entry.subject else None
-        return Spooled(entry.previous, entry.job, entry.id, failure_of(entry), details)
+        return Spooled(entry.previous, entry.job, entry.id, failure_of(entry), details, cost=entry.cost)
     record, subject, metrics, traits = entry.record, entry.subject, entry.metrics, entry.traits
     if record and not subject:
         body = record.open()
@@ -34,9 +35,9 @@ def spooled(entry: Scored | Raised) -> Spooled:
         subject = Subject(body.structure, body.parents, record.lineage, began)
         metrics, traits = metrics or body.metrics, traits or body.traits
     details = Details(subject, entry.seconds, metrics, traits) if subject else None
-    if record is None:
-        return Spooled(entry.previous, entry.job, entry.id, entry.fitness, details)
-    return Spooled(entry.previous, entry.job, record.id, record.fitness if entry.is_loser else record, details)
+    id, fitness = (record.id, record.fitness) if record else (entry.id, entry.fitness)
+    outcome = record if record and not entry.is_loser else fitness
+    return Spooled(entry.previous, entry.job, id, outcome, details, cost=entry.cost)
 
 
 def failure_of(raised: Raised) -> Failed:
@@ -51,4 +52,5 @@ def failure_of(raised: Raised) -> Failed:
             began=False,
             may_be_at_fault=raised.may_be_at_fault,
         )
-    return Failed(raised.job, raised.error, raised.traceback, raised.seconds, raised.infeasible, pruned=raised.pruned)
+    told = raised.job, raised.error, raised.traceback, raised.seconds, raised.infeasible
+    return Failed(*told, pruned=raised.pruned, cost=raised.cost, rest_s=raised.rest_s)

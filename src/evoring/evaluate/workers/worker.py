@@ -15,7 +15,7 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
-from evoring.evaluate import problem, protocol, weights
+from evoring.evaluate import children, problem, protocol, weights
 from evoring.evaluate.checks.values import values_of
 from evoring.evaluate.no_parents import no_parents_for, were_missed
 from evoring.evaluate.problem import Parent
@@ -45,6 +45,7 @@ from evoring.evaluate.workers.spool import Spooler
 from evoring.evaluate.workers.surroundings import Surroundings
 from evoring.evaluate.workers.writers import Writers
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
+from evoring.model.costs import Receipt
 from evoring.model.record import Record, Subject
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 from evoring.system.taps import Marker
@@ -75,6 +76,7 @@ class Worker:
         self._problem, self._mark_output = loaded, Marker(protocol.printing_in(channel.words)).begin
         self._peer: int | None = None
         self._previous = 0
+        self._receipts: dict[bytes, Receipt] = {}  # of the latest order
         self._has_started, inputs.on_output = False, self._tell_output
         self._trials = Trials(settings, channel.words, inputs)
         weights.job.show_life = self._trials.show_life
@@ -250,14 +252,16 @@ class Worker:
         """Up to the first child that fails or uses a file, as one watched call. Gives the number of jobs answered."""
         inputs, words, ids, structures, raised = self._inputs, self._channel.words, [], [], None
         inputs.enter(Kind.BREEDING)
-        began, uses = time.monotonic(), inputs.uses
+        began, uses, receipts = time.monotonic(), inputs.uses, {}
         for job, parents in enumerate(families, first):
             words[RUNNING_JOB] = job
             try:
-                id, structure = problem.breed(self._problem, rng, parents)
+                id, structure, receipt = problem.child_of(self._problem, rng, parents)
             except BaseException as error:  # sys.exit() in user code is just another failure
-                raised = self._raised(job, error, began)
+                raised = msgspec.structs.replace(self._raised(job, error, began), rest_s=children.rest_s(error))
                 break
+            if receipt:
+                receipts[job] = receipt
             ids.append(id)
             structures.append(structure)
             if inputs.uses != uses:
@@ -268,14 +272,14 @@ class Worker:
         if verdict and (void := self._void(first, verdict, began)):
             self._is_spent, ids, raised = True, [], void
         if ids:
-            self._channel.add(protocol.Children(first, ids, structures, time.monotonic() - began))
+            self._channel.add(protocol.Children(first, ids, structures, time.monotonic() - began, receipts))
         if raised:
             self._channel.add(raised)
         return len(ids) + bool(raised)
 
     def _evaluate_all(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
         """Gives the time that the last took."""
-        first, ids, structures, bars, counts, names, floor, peer = order
+        first, ids, structures, bars, counts, names, floor, peer, self._receipts = order
         channel, seconds = self._channel, 0.0
         if peer != self._peer:  # the id may come late, or change
             self._peer = peer
@@ -343,24 +347,12 @@ class Worker:
                     return raised
                 continue
             seconds, is_loser = min(time.monotonic(), returned + TIDYING_S) - began, record is None
-            scored = protocol.Scored(
-                job,
-                record,
-                seconds,
-                (),
-                None,
-                self._previous,
-                is_loser,
-                id,
-                result.fitness,
-                began_at,
-                result.metrics or None,
-                result.traits,
-            )
+            row = is_loser, id, result.fitness, began_at, result.metrics or None, result.traits
+            scored = protocol.Scored(job, record, seconds, (), None, self._previous, *row, cost=result.cost)
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
             if inputs == self._passed_inputs and not (shared or is_held):
                 return scored
-            bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
+            bare = problem.Checked(result.fitness, b"", result.metrics, cost=result.cost, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)
             scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
             if record := self._await_verdict(scored, shared):
@@ -370,7 +362,7 @@ class Worker:
         self, id: bytes, structure: bytes, parents: list[Parent], result: problem.Checked, began_at: float
     ) -> Record:
         origin = Origin(self._peer or 0, began_at, self._inputs.code, "", self._inputs.snapshot)
-        return problem.sealed(id, structure, parents, result, origin)
+        return problem.sealed(id, structure, parents, result, problem.paid(origin, self._receipts.get(id)))
 
     def _hand_over(self, outcome: protocol.Scored | protocol.Raised, floor: float, subject: Subject) -> None:
         """To the spool first, so that whatever the peer has counted is there."""
@@ -433,6 +425,7 @@ class Worker:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code
             )
+            origin = problem.paid(origin, body.origin.receipt if body.origin else None)
             job = claimed.id, body.structure, [*map(Parent, parents)]
             no_parents = no_parents_for(claimed, parents)
             found = problem.sealed(*job, problem.score(self._problem, *job, self._settings, no_parents), origin)
@@ -450,13 +443,16 @@ class Worker:
             return self._raised(CHECK_JOB, error, began)
 
     def _raised(self, job: int, error: BaseException, began: float, previous: int = 0) -> protocol.Raised:
-        seconds = time.monotonic() - began
+        seconds, cost = time.monotonic() - began, children.cost_of(error)
         weights.job.drop_draft()
         if weights.job.fault:
             self._is_spent = True
             return weights.job.outcome(job, seconds, previous)
         if isinstance(error, Pruned):
             line, is_interrupted = problem.describe(error)[0].removeprefix("Pruned: "), isinstance(error, Interrupted)
-            return protocol.Raised(job, line, "", seconds, True, previous, error.last_report or {}, is_interrupted)
+            report = error.last_report or {}
+            return protocol.Raised(job, line, "", seconds, True, previous, report, is_interrupted, cost=cost)
         self._is_spent |= not isinstance(error, Infeasible)
-        return protocol.Raised(job, *problem.describe(error), seconds, isinstance(error, Infeasible), previous)
+        return protocol.Raised(
+            job, *problem.describe(error), seconds, isinstance(error, Infeasible), previous, cost=cost
+        )

@@ -3,9 +3,10 @@
 import time
 
 from evoring.host.history.writer import Backlog, Encoded
+from evoring.model.costs import Receipt
 from evoring.model.record import Record, Traits
 from evoring.model.rows import Block, Outcome, Purpose, Stretch
-from evoring.peer.orders import Evaluate, Evaluated, Failed
+from evoring.peer.orders import DUPLICATE, Evaluate, Evaluated, Failed
 
 BLOCK_BYTES = 500_000
 ROW_BYTES = 60  # beside its structure, its metrics and its error
@@ -15,7 +16,7 @@ LINEAGES_KEPT = 8192
 
 def purpose_of(order: Evaluate, output: Evaluated | Failed, number: int) -> Purpose:
     if not number:
-        return "check"
+        return "breed" if order.receipts else "check"
     if not order.urgent:
         return "search"
     parents = order.parents[offset := output.job - order.job]
@@ -28,9 +29,16 @@ def add_failure(block: Block, failure: Failed, offset: int, began: float) -> Non
     block.began_ms.append(int(began * 1e3))
     block.cost_us.append(int(failure.seconds * 1e6))
     block.lineages.append("")
-    block.outcomes[offset], block.errors[offset] = outcome, failure.error
+    block.outcomes[offset], block.errors[offset] = "duplicate" if failure.error == DUPLICATE else outcome, failure.error
     if failure.pruned:
         block.metrics[offset] = failure.pruned
+
+
+def add_cost(block: Block, evaluation_cost: float, receipt: Receipt | None, offset: int) -> None:
+    if cost := evaluation_cost + (receipt.cost if receipt else 0.0):
+        block.costs[offset] = cost
+    if receipt and receipt.notes:
+        block.notes[offset] = receipt.notes
 
 
 def add_traits(block: Block, traits: Traits, offset: int) -> None:
@@ -69,6 +77,10 @@ class Batcher:
             block.parent_counts += map(len, parents)
             block.parents += [parent.id for each in parents for parent in each]
         block.add_stretch(stretch)
+        costs = {0: output.cost} if isinstance(output, Failed) else output.costs
+        for offset, id in enumerate(ids) if costs or order.receipts else ():
+            add_cost(block, costs.get(offset, 0.0), receipt := order.receipts.get(id), before + offset)
+            self._bytes += len(str(receipt.notes)) if receipt else 0
         if isinstance(output, Failed):
             add_failure(block, output, before, time.time() - output.seconds)
             self._bytes += len(output.error)

@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from evoring.host.history import folder
-from evoring.host.history.batching import add_failure, add_traits
+from evoring.host.history.batching import add_cost, add_failure, add_traits
 from evoring.host.history.files import name_after
 from evoring.migrate.history_lines import lines_in, rows_in
 from evoring.model import segments
@@ -61,6 +61,7 @@ def _add(block: Block, each: Spooled, stretch: Stretch) -> None:
     block.structures.append(subject.structure)
     block.parent_counts.append(len(subject.parents))
     block.parents += subject.parents
+    add_cost(block, each.cost, each.receipt, offset)
     if isinstance(outcome, Failed):
         add_failure(block, outcome, offset, subject.began)
         return

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from evoring.model.costs import Receipt
 from evoring.model.record import REF_BYTES, Bundle, Record
 from evoring.peer.consensus.run_state import Floor
 from evoring.peer.rpc.calls import Message
@@ -110,6 +111,7 @@ class Waiting(Message, frozen=True):
     island: int
     restarts: int = 0  # of the peer, while this child was the next to be evaluated
     has_advanced: bool = False  # its evaluation has reported progress, so it goes first and keeps its budget
+    receipt: Receipt | None = None
 
 
 class Trend(msgspec.Struct, array_like=True, gc=False):
@@ -208,6 +210,9 @@ class Head(Message, frozen=True):
     sessions: bytes = b""  # a ref, once the vector has left some out; see `search/sessions.py`
     unlistable: tuple[int, ...] = ()  # places among the members, after any that are set aside; see `search/islands.py`
     generation: bytes = b""  # a ref, if the search has a distribution
+    cost: int = 0  # in millionths
+    prices: tuple[int | None, int | None] = (None, None)  # see `search/prices.py`
+    answered: tuple[int, ...] = ()  # see `search/calls.py`
 
 
 class SetAside(NamedTuple):

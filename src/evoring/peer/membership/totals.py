@@ -6,10 +6,13 @@ other lacks, so each session counts once, with the most that any state has of it
 """
 
 import functools
-from collections.abc import Iterable, Mapping
+import itertools
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import astuple, replace
+
+from evoring.model import costs
 
 LISTED = 512
 SESSIONS_LISTED = 2048
@@ -22,13 +25,25 @@ class Totals(msgspec.Struct, array_like=True, frozen=True, gc=False):
     pruned: int = 0  # of the infeasible
     recovered: int = 0  # this and the next count starts that reported a loss of work
     lost: int = 0
+    cost: int = 0  # in millionths
+
+    @classmethod
+    def of(cls, counts: Sequence[int], recovered: int = 0, lost: int = 0) -> "Totals":
+        """From the counts of a `Part`."""
+        evaluations, failures, infeasible, pruned, *cost = counts
+        return cls(evaluations, failures, infeasible, pruned, recovered, lost, *cost)
 
     @classmethod
     def sum(cls, parts: Iterable["Totals"]) -> "Totals":
-        return cls(*map(sum, zip(*map(msgspec.structs.astuple, parts), strict=True)))
+        return cls(*[min(sum(each), costs.MOST) for each in zip(*map(astuple, parts), strict=True)])
 
     def merge(self, other: "Totals") -> "Totals":
         return Totals(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))
+
+
+def columnwise(combine: Callable[[tuple[int, ...]], int], *rows: Sequence[int]) -> tuple[int, ...]:
+    """A row may lack the last column, which is the cost."""
+    return tuple(map(combine, itertools.zip_longest(*rows, fillvalue=0)))
 
 
 class Part(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
@@ -36,11 +51,11 @@ class Part(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
 
     began: int = 0
     incarnation: int = 0
-    counts: tuple[int, ...] = (0, 0, 0, 0)  # the first four of the totals
+    counts: tuple[int, ...] = (0, 0, 0, 0)  # the first four of the totals, and then any cost
     session: int = 0
 
     def merge(self, other: "Part") -> "Part":
-        counts = tuple(map(max, self.counts, other.counts))
+        counts = columnwise(max, self.counts, other.counts)
         return Part(max(self.began, other.began), max(self.incarnation, other.incarnation), counts, self.session)
 
     def hides(self, part: "Part") -> bool:
@@ -70,7 +85,7 @@ def _merged(one: Account, other: Account) -> Account:
     for part in other.sessions:
         parts[part.session] = part.merge(parts.get(part.session, part))
     sessions = tuple(sorted(part for part in parts.values() if not rest.hides(part)))
-    added = Totals(*map(sum, zip(rest.counts, *(part.counts for part in sessions), strict=True)))
+    added = Totals.of(columnwise(sum, rest.counts, *(part.counts for part in sessions)))
     return Account(totals.merge(added), sessions, rest, one.group)
 
 
@@ -79,8 +94,16 @@ class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
     earlier: Totals = Totals()
 
     def as_hashed(self) -> object:
-        """For a config's digest. An unset group is left out, so that stored digests from before that field hold."""
-        return [(id, account if account.group else astuple(account)[:-1]) for id, account in self.listed], self.earlier
+        """For a config's digest. An unset group or cost is left out, so that stored digests from before those hold."""
+
+        def counts(totals: Totals) -> tuple[int, ...]:
+            return astuple(totals) if totals.cost else astuple(totals)[:-1]
+
+        def fields(each: Account) -> list[object]:
+            group = [(each.group[0], counts(each.group[1]))] if each.group else []
+            return [counts(each.totals), each.sessions, each.rest, *group]
+
+        return [(id, fields(account)) for id, account in self.listed], counts(self.earlier)
 
     @property
     def total(self) -> Totals:

@@ -178,6 +178,7 @@ class Reporter:
 
     def _count_the_forgotten(self) -> None:
         self._state.forgotten = max([0, *map(self._forgotten_of, self._evidence.heard)])
+        self._state.note_spent(max((each.cost for each in self._evidence.heard), default=0))
 
     def _forgotten_of(self, heard: Heard) -> int:
         """A state that is lost or long outdated must not give its part of the budget back."""

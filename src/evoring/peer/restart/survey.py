@@ -28,6 +28,7 @@ class Heard(Message, frozen=True):
     losses: Losses
     counted: int = 0  # all the peer's evaluations until then
     forgotten: int = 0  # of those
+    cost: int = 0  # all the peer's until then
 
 
 class CopiesFound(Message, frozen=True):

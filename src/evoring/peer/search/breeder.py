@@ -9,16 +9,17 @@ Children move from step to step in batches: all that one wake-up of the peer fin
 import asyncio
 import itertools
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import cast
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.island_replication.replicator import Replicator
-from evoring.peer.orders import COMPLAINT, Bred, Evaluate, Evaluated, Failed, Job, Output
-from evoring.peer.ports import Evaluator
+from evoring.peer.orders import COMPLAINT, Answer, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
+from evoring.peer.ports import Breeders, Evaluator
 from evoring.peer.search.breeding import Breeding
-from evoring.peer.search.child import Child
+from evoring.peer.search.calls import Calls
+from evoring.peer.search.child import Child, receipts_of
 from evoring.peer.search.claimant import Claimant
 from evoring.peer.search.claims import Refused, Verdict
 from evoring.peer.search.evaluations import Evaluations
@@ -42,6 +43,7 @@ class Breeder:
         self,
         ctx: Context,
         evaluator: Evaluator,
+        breeders: Breeders | None,
         state: State,
         replicator: Replicator,
         migration: Migration,
@@ -52,6 +54,7 @@ class Breeder:
     ) -> None:
         """`allowance()` is how many more evaluations may be made. `wake` is set when there may be room for more."""
         self.failures = failures
+        self.affordable: Callable[[], float] = lambda: math.inf  # how many more children may be bred, for their cost
         self.slots = evaluator.slots
         self.submits = SubmitQueue(evaluator, state)
         self.takes_results = True  # those that it does not take stay in the spool, for the next process
@@ -70,7 +73,8 @@ class Breeder:
         self._pace = pace = Pace(ctx, state.islands, self.slots, self._claimant)
         self._repeats = repeats = Repeats(ctx, state.islands, migration, wake)
         self._suspects = Suspects(ctx, state, replicator, failures, self._claimant)
-        self._breeding = Breeding(ctx, state, pace, repeats, failures)
+        self.calls = calls = Calls(ctx, breeders, state, replicator, pace, wake)
+        self._breeding = Breeding(ctx, state, pace, repeats, failures, calls)
         self.sampler = self._breeding.sampler
         pace.samples_ahead, pace.batch = self.sampler.ahead, evaluator.batch
         self._evaluating = evaluating = Evaluations(ctx, state, replicator)
@@ -78,18 +82,19 @@ class Breeder:
             ctx, evaluator, state, replicator, failures, evaluating, pace, wake, self._takes_work
         )
         self._outcomes = Outcomes(
-            ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration
+            ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration, calls
         )
         self.weights = Weights(ctx, evaluator, state, replicator.holders, self._take, self._held_back_share)
+        self.weights.dispatch = self._dispatch
         self._paused = self._rests = self._is_running = False
-        self._counted = 0  # evaluations, when outputs were last taken
+        self._counted = 0, 0  # evaluations and cost, when outputs were last taken
         replicator.on_room = self._claimant.on_late = wake.set
 
     @property
     def in_flight(self) -> bool:
         """Children that are put off for want of an allowance are saved, and hold nothing up."""
-        has_submits = self.submits.begun or self.submits.unanswered
-        return bool(self._claimed or self._breeding.jobs or has_submits or (self._state.inherited and self.has_room()))
+        are_coming = self.submits.begun or self.submits.unanswered or self._breeding.jobs or self.calls.are_running
+        return bool(self._claimed or are_coming or (self._state.inherited and self.has_room()))
 
     @property
     def _claimed(self) -> int:
@@ -109,12 +114,25 @@ class Breeder:
         return sum(child.has_advanced for child in self._state.children.values())
 
     @property
+    def paid(self) -> int:
+        """The children that have been paid for, or are being."""
+        if not (self.calls.most or self._state.cost or self.calls.are_running):
+            return 0
+        return len(self.calls.open) + self.calls.earlier + len(receipts_of(list(self._state.children.values())))
+
+    @property
+    def under_way(self) -> tuple[int, int]:
+        """How many children are being bred, and how many have been."""
+        return len(self._breeding.jobs) + self.calls.earlier, len(self._state.children)
+
+    @property
     def is_evaluating(self) -> bool:
-        return self.begun > 0
+        """Or has calls of `breed` to wait for."""
+        return self.begun > 0 or self.calls.are_running
 
     @property
     def awaits_the_evaluator(self) -> bool:
-        return self.begun + len(self._breeding.jobs) > len(self._evaluating.unordered)
+        return self.begun + self.under_way[0] + self.calls.resting > len(self._evaluating.unordered)
 
     def forget_the_repeats(self) -> None:
         """An update may have widened the search space."""
@@ -122,7 +140,8 @@ class Breeder:
 
     @property
     def is_stuck(self) -> bool:
-        return self._repeats.stuck and not (self._evaluating or self._state.inherited or self.failures.to_retry)
+        has_work = self._evaluating or self._state.inherited or self.failures.to_retry or self.calls.open
+        return self._repeats.stuck and not has_work
 
     @property
     def dryness(self) -> int:
@@ -138,7 +157,7 @@ class Breeder:
     @property
     def rate(self) -> float:
         """Evaluations a second, if it lacks no work."""
-        return 1 / 3600 if self.failures.room < math.inf else self.slots / self._pace.cost_s
+        return 1 / 3600 if self.failures.room < math.inf else min(self.slots / self._pace.cost_s, self.calls.rate)
 
     @property
     def parents(self) -> list[Record]:
@@ -169,10 +188,18 @@ class Breeder:
         self._ctx.spawn(self._feed_when_woken())
         self._ctx.spawn(self._heed_saving())
         self._ctx.spawn(self.weights.run())
-        self._is_running, self._counted = True, self._state.evaluations
+        self._is_running, self._counted = True, (self._state.evaluations, self._state.cost)
+        self.calls.start(self._take_answers)
         self.feed()
         while True:
             self._take(self.weights.synced(await self._evaluator.outputs()))
+
+    def _take_answers(self, answers: Sequence[Answer]) -> bool:
+        """They may be to the calls of an earlier process."""
+        if self.takes_results:
+            self._breeding.jobs |= {each.job: (Breed(each.job, 0, [each.parents]), [each.island]) for each in answers}
+            self._take([output for each in answers if (output := each.bred or each.failed)])
+        return self.takes_results
 
     def _take(self, outputs: list[Output]) -> None:
         if not self._state.made:
@@ -180,9 +207,12 @@ class Breeder:
             self._replicator.expect(max((record.size for record in kept), default=0))
         if self.takes_results:
             self._on_outputs(outputs)
-        if self._state.evaluations != self._counted:
-            self._counted = self._state.evaluations
+        has_paid_children = any(isinstance(each, Bred) and each.receipts for each in outputs)
+        if (self._state.evaluations, self._state.cost) != self._counted or has_paid_children:
+            self._counted = self._state.evaluations, self._state.cost
             self._replicator.changed()
+        if has_paid_children:
+            self._replicator.commit()
         self._passing_on.stop_if_hopeless()
         self._on_progress()
         self.feed()
@@ -270,7 +300,8 @@ class Breeder:
             copyable = min(copyable, max(self.slots, 1 + AHEAD_JOBS) + held)
         if under_way > copyable + self.slots and len(self._evaluating) > self.slots:
             self._withdraw_children(at_once=False)
-        room = min(pace.ahead() + held, allowance, failures.room, copyable)
+        ahead = self.calls.ahead() if self.calls.most and state.islands.records else 0
+        room = min((ahead or pace.ahead()) + held, allowance, failures.room, copyable)
         orders = self._order_evaluations(room)
         if state.inherited:
             self._claim_inherited(min(allowance, failures.room, copyable - breeding))
@@ -278,7 +309,8 @@ class Breeder:
             orders += self._order_retries(room)
             if not self._repeats.resting:
                 has_idle_slots = breeding + self.begun < self.slots
-                orders += self._breeding.order(room, pace.ahead(has_parents=True) + held, has_idle_slots)
+                room_for_bred = (ahead or pace.ahead(has_parents=True)) + held
+                orders += self._breeding.order(room, room_for_bred, self.affordable(), has_idle_slots)
         self._send(orders)
 
     def _order_evaluations(self, room: float) -> list[Job]:
@@ -310,6 +342,15 @@ class Breeder:
     def _send(self, orders: list[Job]) -> None:
         self._claimant.send()
         self.weights.submit(orders)
+
+    def _dispatch(self, orders: Sequence[Job]) -> None:
+        if calls := self.calls.open:
+            for order in orders:
+                if order.job in calls:
+                    self.calls.submit(cast(Breed, order))
+            orders = [order for order in orders if order.job not in calls]
+        if orders:
+            self._evaluator.submit(orders)
 
     async def _feed_when_woken(self) -> None:
         while True:
@@ -389,6 +430,7 @@ class Breeder:
             self._state.inherited.append(child)
         else:
             del self._state.children[child.id]
+            self._breeding.note_duplicate(child)
             self._repeats.note_repeat(child.island, not child.parents, is_in_progress=verdict == Verdict.IN_PROGRESS)
         if verdict == Verdict.KNOWN:
             self._state.tried.add([child.id])

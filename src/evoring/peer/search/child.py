@@ -2,6 +2,7 @@
 
 import msgspec
 
+from evoring.model.costs import Receipt
 from evoring.peer.island_replication.manifest import Waiting
 from evoring.peer.orders import Parents
 
@@ -19,16 +20,19 @@ class Child(msgspec.Struct, eq=False, gc=False):
     job: int = 0  # of its latest evaluation in this session
     was_granted: bool = False
     tag: bytes = b""  # of a sample; see `sampler.py`
+    receipt: Receipt | None = None
 
     @classmethod
     def of(cls, waiting: Waiting, parents: Parents, number: int) -> "Child":
-        return cls(
-            waiting.id, waiting.structure, parents, waiting.island, number, waiting.restarts, waiting.has_advanced
-        )
+        progress = waiting.restarts, waiting.has_advanced
+        return cls(waiting.id, waiting.structure, parents, waiting.island, number, *progress, receipt=waiting.receipt)
 
     @property
     def waiting(self) -> Waiting:
         refs = tuple([parent.ref for parent in self.parents])
-        return Waiting(
-            self.job or self.number, self.id, self.structure, refs, self.island, self.restarts, self.has_advanced
-        )
+        progress = self.restarts, self.has_advanced
+        return Waiting(self.job or self.number, self.id, self.structure, refs, self.island, *progress, self.receipt)
+
+
+def receipts_of(children: list[Child]) -> dict[bytes, Receipt]:
+    return {child.id: child.receipt for child in children if child.receipt}

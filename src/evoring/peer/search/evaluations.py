@@ -7,7 +7,7 @@ from evoring.model.generations import CENTRE
 from evoring.peer.context import Context
 from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.orders import Evaluate
-from evoring.peer.search.child import Child
+from evoring.peer.search.child import Child, receipts_of
 from evoring.peer.search.state import State
 
 
@@ -41,16 +41,17 @@ class Evaluations:
         floor = state.outbox.hurried_above(floor)
         if state.generation:
             bars = [-math.inf if child.tag == CENTRE else bar for child, bar in zip(children, bars, strict=True)]
+        rest = floor, self._ctx.me, False
         return [
             Evaluate(
-                children[part.start].job, ids[part], structures[part], parents[part], bars[part], floor, self._ctx.me
+                children[at.start].job, ids[at], structures[at], parents[at], bars[at], *rest, receipts_of(children[at])
             )
-            for part in [slice(start, start + size) for start in range(0, len(children), size)]
+            for at in [slice(start, start + size) for start in range(0, len(children), size)]
         ]
 
     def end(self, jobs: Iterable[int]) -> tuple[Evaluate, list[Child]]:
         """Gives their children, also as one order that begins with the first job."""
         children = list(map(self._jobs.pop, jobs))
         ids, structures = [child.id for child in children], [child.structure for child in children]
-        parents = [child.parents for child in children]
-        return Evaluate(children[0].job, ids, structures, parents, (), peer=self._ctx.me), children
+        parents, receipts = [child.parents for child in children], receipts_of(children)
+        return Evaluate(children[0].job, ids, structures, parents, (), peer=self._ctx.me, receipts=receipts), children

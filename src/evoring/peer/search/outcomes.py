@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 
 from evoring.peer.context import Context
 from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed, Parents
+from evoring.peer.search.calls import Calls
 from evoring.peer.search.child import Child
 from evoring.peer.search.evaluations import Evaluations
 from evoring.peer.search.failures import Failures
@@ -33,6 +34,7 @@ class Outcomes:
         failures: Failures,
         passing_on: PassingOn,
         migration: Migration,
+        calls: Calls,
     ) -> None:
         self._ctx = ctx
         self._state = state
@@ -43,6 +45,7 @@ class Outcomes:
         self._failures = failures
         self._passing_on = passing_on
         self._migration = migration
+        self._calls = calls
 
     def on_results(self, outputs: Iterable[Evaluated]) -> None:
         """Jobs of an earlier incarnation are ignored, here and below."""
@@ -69,6 +72,8 @@ class Outcomes:
         ctx, state = self._ctx, self._state
         ctx.history.add(order, output, state.evaluations + 1, ctx.session, state.made + 1)
         state.count_results(len(output.fitness))
+        state.spend(output.costs.values())
+        state.prices.note_evaluations(output.costs.values())
 
     def _post(self, ids: Sequence[bytes], parents: Sequence[Parents], output: Evaluated) -> None:
         """The best of those that the outbox does not take stands for them all."""
@@ -135,6 +140,7 @@ class Outcomes:
 
     def _on_failed(self, child: Child, failure: Failed) -> None:
         self._state.forget([child.id])
+        self._calls.note_failure(child, failure)
         self._pace.note_evaluations(bool(child.parents), [failure.seconds])
         if child.parents:
             self._state.islands.note_attempts(child.island)

@@ -46,6 +46,7 @@ class Pace:
         self._islands = islands
         # Both are by whether the child has parents, or a cheap fill would queue minutes of stale children.
         self._evaluation_s = {False: 1.0, True: 1.0}
+        self._has_timed_bred = False
         self._breeding_s = {False: math.inf, True: math.inf}
 
     @property
@@ -53,8 +54,14 @@ class Pace:
         """Of an evaluation of the kind that is now being bred."""
         return self._evaluation_s[not self._islands.is_starting]
 
+    @property
+    def bred_cost_s(self) -> float:
+        """Of an evaluation of a child with parents."""
+        return self._evaluation_s[self._has_timed_bred]
+
     def note_evaluations(self, has_parents: bool, seconds: Sequence[float]) -> None:
         if seconds:
+            self._has_timed_bred |= has_parents
             estimate_s, sample_s = self._evaluation_s[has_parents], max(statistics.fmean(seconds), LEAST_S)
             kept = (0.5 if sample_s > estimate_s else 0.7) ** len(seconds)
             self._evaluation_s[has_parents] = sample_s + (estimate_s - sample_s) * kept

@@ -45,7 +45,11 @@ class Retries:
         if not self._packs or self._packs[-1].size_bytes >= PACK_BYTES:
             self._packs.append(_Pack())
         pack = self._packs[-1]
-        pack.retries[waiting.id] = Waiting(0, waiting.id, waiting.structure, (), waiting.island), retries
+        receipt = waiting.receipt if retries == UNCOUNTED else None  # or else the history has it
+        pack.retries[waiting.id] = (
+            Waiting(0, waiting.id, waiting.structure, (), waiting.island, receipt=receipt),
+            retries,
+        )
         pack.size_bytes, pack.record = pack.size_bytes + len(waiting.structure) + OVERHEAD_BYTES, None
         while sum(each.size_bytes for each in self._packs[1:]) >= KEPT_BYTES:
             del self._packs[0]

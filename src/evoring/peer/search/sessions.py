@@ -13,7 +13,7 @@ from evoring.model.candidate import Result, structure_id
 from evoring.model.record import Record, seal
 from evoring.peer.island_replication.manifest import Head, VersionVector
 from evoring.peer.membership.totals import Account, Totals
-from evoring.peer.search.tallies import Tally, account_in
+from evoring.peer.search.tallies import Tally, account_in, tally_in
 
 
 class Sessions:
@@ -26,8 +26,7 @@ class Sessions:
 
     @property
     def tally(self) -> Tally:
-        totals = self._account.totals
-        return totals.failures, totals.infeasible, totals.pruned
+        return tally_in(self._account.totals)
 
     def merge(self, merged: VersionVector, other: Head, record: Record | None) -> VersionVector:
         """Takes in a version with its record. Gives the vector that has merged it, with any work that this missed."""

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
+from evoring.model import costs
 from evoring.model.gaps import Count, Descent
 from evoring.model.generations import Generation
 from evoring.model.record import Bundle, Record
@@ -36,9 +37,10 @@ from evoring.peer.search.child import Child
 from evoring.peer.search.idset import IdSet
 from evoring.peer.search.islands import OPEN, WIDE
 from evoring.peer.search.pooled import islands_for
+from evoring.peer.search.prices import Prices
 from evoring.peer.search.retries import Retries
 from evoring.peer.search.sessions import Sessions
-from evoring.peer.search.tallies import Tallies, Tally, tally_of
+from evoring.peer.search.tallies import Tallies, Tally, tally, tally_of
 from evoring.peer.search.unsaved import count_of, counting, made_since
 from evoring.peer.storage.leaders import Rank
 
@@ -72,6 +74,9 @@ class State:
         self.evaluations = 0
         self.forgotten = 0  # evaluations of a state that is lost. The ring still counts them
         self.made = 0  # in this session
+        self.cost = self.forgotten_cost = 0  # in millionths
+        self.prices = Prices()
+        self.answered: set[int] = set()  # see `calls`
         self.losses = Losses()
         self.reported = Watermark()
         self.folder = ctx.session  # names the folder that it runs in, unless that already has a name
@@ -96,7 +101,24 @@ class State:
 
     @property
     def _tally(self) -> Tally:
-        return self.failures, self.infeasible, self.pruned
+        return tally(self.failures, self.infeasible, self.pruned, self.cost)
+
+    @_tally.setter
+    def _tally(self, new: Tally) -> None:
+        self.failures, self.infeasible, self.pruned, *cost = new
+        self.cost = sum(cost)
+
+    @property
+    def spent(self) -> int:
+        """This peer's part of the ring's cost."""
+        return self.cost + self.forgotten_cost
+
+    def spend(self, paid: Iterable[float]) -> None:
+        self.cost = min(self.cost + sum(map(costs.millionths, paid)), costs.MOST)
+
+    def note_spent(self, earlier: int) -> None:
+        """What an earlier session has told the ring. The money is gone, even if the state that counted it is too."""
+        self.forgotten_cost = max(0, earlier - self._tallies.inherited_cost)
 
     def new_number(self, count: int = 1) -> int:
         """The first of so many, for jobs or for a claim."""
@@ -121,6 +143,7 @@ class State:
     def count_failure(self, failure: Failed) -> None:
         self.count_results(1)
         self._tally_failure(failure)
+        self.spend([failure.cost])
 
     def note_finished(self, ids: Iterable[bytes]) -> None:
         """Once they are counted. See `recent`."""
@@ -289,6 +312,9 @@ class State:
             set_aside=set_aside.pack(),
             unrepeated=tuple([tuple([record.ref for record in each]) for each in unrepeated]),
             unlistable=tuple([place for place, ref in enumerate(places) if ref not in listable]),
+            cost=self.cost,
+            prices=msgspec.structs.astuple(self.prices),
+            answered=tuple(sorted(self.answered)),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -301,16 +327,20 @@ class State:
     def _parents_to_save(self) -> dict[bytes, Record]:
         """Those of a wide child are other peers' results, and most such children end before the next commit.
 
-        So they are saved only once it has outlasted one, or is put off. Until then a crash drops the child.
+        So they are saved only once it has outlasted one, or is put off or paid for. Until then a crash drops the child.
         """
         before, self._last_saved = self._last_saved, self._next_number
-        children = [each for each in self.children.values() if each.island != WIDE or each.number <= before]
+        children = [
+            each for each in self.children.values() if each.island != WIDE or each.number <= before or each.receipt
+        ]
         return {record.ref: record for child in (*children, *self.inherited) for record in child.parents}
 
     def merge(self, snapshot: SavedState) -> None:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""
         head = snapshot.manifest.head
-        self.failures, self.infeasible, self.pruned = self._tallies.merge(self._tally, self._vector, head)
+        self._tally = self._tallies.merge(self._tally, self._vector, head)
+        self.prices = max(self.prices, Prices(*head.prices), key=lambda each: (each.of_a_child, each != Prices()))
+        self.answered.update(head.answered)
         self._descend_from(head, snapshot.records.get(head.sessions))
         self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
@@ -369,6 +399,7 @@ class State:
         if made:
             self._ctx.history.add_unsaved(self._ctx.me, count_of(manifest.head), made)
         before_them = self._tally
+        self.spend(each.cost for each in made)
         for each in made:
             if isinstance(each.outcome, Failed):
                 self._tally_failure(each.outcome)
@@ -402,7 +433,7 @@ class State:
         self._began = max(self._began, vector.current.began)  # or a clock that was set back would age this session
         self._vector = self._sessions.merge(self.vector.merge(vector), head, sessions)
         if self._vector.watermark.evaluations:
-            self.failures, self.infeasible, self.pruned = self._tallies.raise_to(self._tally, self._sessions.tally)
+            self._tally = self._tallies.raise_to(self._tally, self._sessions.tally)
         before, self.evaluations = self.evaluations, self._vector.evaluations
         if self.evaluations != before:
             self.record_descent()

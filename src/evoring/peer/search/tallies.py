@@ -1,4 +1,4 @@
-"""Each session's failures count once, also when two lines of sessions are merged.
+"""Each session's failures and costs count once, also when two lines of sessions are merged.
 
 A version has the peer's totals, and the part of each session in its vector. A merge adds what the other version has
 more of each session. A stored version may have only the totals.
@@ -9,18 +9,31 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from evoring.model.costs import millionths
 from evoring.peer.island_replication.manifest import Head, VersionVector
-from evoring.peer.membership.totals import Account, Part, Totals
-from evoring.peer.orders import Failed
+from evoring.peer.membership.totals import Account, Part, Totals, columnwise
+from evoring.peer.orders import Failed, Spooled
 
-Tally = tuple[int, ...]  # failed, infeasible and pruned evaluations
+Tally = tuple[int, ...]  # failed, infeasible and pruned evaluations, and then any cost
 NONE: Tally = (0, 0, 0)
+
+
+def tally(failures: int, infeasible: int, pruned: int, cost: int = 0) -> Tally:
+    return (failures, infeasible, pruned, cost) if cost else (failures, infeasible, pruned)
+
+
+def tally_in(counted: Head | Totals) -> Tally:
+    return tally(counted.failures, counted.infeasible, counted.pruned, counted.cost)
 
 
 class Tallies:
     def __init__(self) -> None:
         self._earlier: dict[int, Tally] = {}  # by session
         self._inherited = NONE  # the rest of the total is this session's
+
+    @property
+    def inherited_cost(self) -> int:
+        return sum(self._inherited[len(NONE) :])
 
     def by_session(self, total: Tally, vector: VersionVector) -> dict[int, Tally]:
         parts = {each.session: self._earlier.get(each.session, NONE) for each in vector.earlier}
@@ -35,7 +48,7 @@ class Tallies:
                 known = self._earlier.get(each.session, NONE)
                 self._earlier[each.session] = part = _most(known, other.tallies.get(each.session, NONE))
                 merged = _plus(merged, _minus(part, known))
-        merged = _most(merged, (other.failures, other.infeasible, other.pruned))
+        merged = _most(merged, tally_in(other))
         self._inherited = _plus(self._inherited, _minus(merged, total))
         return merged
 
@@ -55,14 +68,14 @@ def tally_of(failure: Failed) -> Tally:
     return int(not failure.infeasible), int(failure.infeasible), int(failure.pruned is not None)
 
 
-def with_failures(head: Head, more: Sequence[Failed]) -> Head:
+def with_outcomes(head: Head, more: Sequence[Spooled]) -> Head:
     """They are of its current session."""
-    if not more:
+    failed = [tally_of(each.outcome) for each in more if isinstance(each.outcome, Failed)]
+    if not any(added := columnwise(sum, tally(0, 0, 0, sum(millionths(each.cost) for each in more)), *failed)):
         return head
-    added, session = functools.reduce(_plus, map(tally_of, more)), head.stamp.vector.current.session
-    failures, infeasible, pruned = _plus(added, (head.failures, head.infeasible, head.pruned))
+    session, (failures, infeasible, pruned, *cost) = head.stamp.vector.current.session, _plus(added, tally_in(head))
     tallies = head.tallies | {session: _plus(added, head.tallies.get(session, NONE))}
-    return replace(head, failures=failures, infeasible=infeasible, pruned=pruned, tallies=tallies)
+    return replace(head, failures=failures, infeasible=infeasible, pruned=pruned, cost=sum(cost), tallies=tallies)
 
 
 def account_in(head: Head) -> Account:
@@ -73,19 +86,19 @@ def account_in(head: Head) -> Account:
         for each in (*vector.earlier, vector.current)
         if each.evaluations or each.session in head.tallies
     )
-    counts = (vector.evaluations, head.failures, head.infeasible, head.pruned)
+    counts = (vector.evaluations, *tally_in(head))
     rest: Tally = functools.reduce(_minus, (part.counts for part in sessions), counts)
     beyond = Part(vector.watermark.began, vector.watermark.incarnation, rest)
-    return Account(Totals(*counts, losses.recovered, losses.lost), tuple(sessions), beyond)
+    return Account(Totals.of(counts, losses.recovered, losses.lost), tuple(sessions), beyond)
 
 
 def _plus(one: Tally, other: Tally) -> Tally:
-    return tuple(a + b for a, b in zip(one, other, strict=True))
+    return columnwise(sum, one, other)
 
 
 def _minus(one: Tally, other: Tally) -> Tally:
-    return tuple(a - b for a, b in zip(one, other, strict=True))
+    return columnwise(lambda pair: pair[0] - pair[1], one, other)
 
 
 def _most(one: Tally, other: Tally) -> Tally:
-    return tuple(map(max, one, other))
+    return columnwise(max, one, other)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from evoring.model.gaps import Count
 from evoring.peer.island_replication.manifest import Head
 from evoring.peer.orders import WITHDRAWN, Failed, Spooled
-from evoring.peer.search.tallies import with_failures
+from evoring.peer.search.tallies import with_outcomes
 
 
 def made_since(head: Head, spool: Sequence[Spooled]) -> list[Spooled] | None:
@@ -25,9 +25,10 @@ def made_since(head: Head, spool: Sequence[Spooled]) -> list[Spooled] | None:
     if any(each.job in unsaved and is_unsaved(each.previous) and each.previous not in unsaved for each in spool):
         return None
     made = filter(_was_made, unsaved.values())
+    receipts = {child.id: child.receipt for child in head.waiting}
+    named = ((each, each.id or saved_ids.get(each.job, b"")) for each in made)
     return [
-        replace(each, id=each.id or saved_ids.get(each.job, b""), is_submitted=each.job in head.submitted)
-        for each in made
+        replace(each, id=id, is_submitted=each.job in head.submitted, receipt=receipts.get(id)) for each, id in named
     ]
 
 
@@ -40,7 +41,7 @@ def counting(head: Head, made: Sequence[Spooled]) -> Head:
     """The head whose session is credited with these evaluations too."""
     vector, last = head.stamp.vector, head.stamp.vector.current
     later = replace(last, step=last.step + bool(made), evaluations=last.evaluations + len(made))
-    head = with_failures(head, [each.outcome for each in made if isinstance(each.outcome, Failed)])
+    head = with_outcomes(head, made)
     return replace(head, stamp=replace(head.stamp, vector=replace(vector, current=later)))
 
 

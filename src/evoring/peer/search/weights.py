@@ -10,7 +10,7 @@ A result leaves the outbox only when every member lacks them (P8). Both return w
 import asyncio
 import enum
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -65,6 +65,7 @@ class Weights:
         self._ctx = ctx
         self._bundles = ctx.bundles
         self._evaluator = evaluator
+        self.dispatch: Callable[[Sequence[Job]], None] = lambda orders: evaluator.submit(orders)  # those that are ready
         self._state = state
         self._holders = holders
         self._on_outputs = on_outputs
@@ -96,7 +97,7 @@ class Weights:
         if self._bundles.in_use.is_set():
             orders = [part for order in orders for part in self._ready_parts(order)]
         if orders:
-            self._evaluator.submit(orders)
+            self.dispatch(orders)
 
     def withdraw(self) -> None:
         self._evaluator.withdraw()
@@ -187,7 +188,7 @@ class Weights:
         if self.waiting.pop(order.job, None) is None:
             return
         if all(map(self._are_here, order.parents)):
-            self._evaluator.submit([order])
+            self.dispatch([order])
         elif may_yet_come or isinstance(order, Breed):
             await self._give_back(order)
         else:

@@ -16,6 +16,7 @@ import math
 
 from msgspec.structs import replace
 
+from evoring.model.costs import millionths
 from evoring.model.errors import Unsure
 from evoring.model.search import StopRules
 from evoring.model.winner import reaches
@@ -45,6 +46,7 @@ ALL_STUCK_S = 4.25
 PROMOTION_PAUSES_S = (0.03, 0.1, 0.3, 0.0)
 PROMISED_PAUSES_S = (0.5,) * 30
 FAILURES_AT_THE_END = 5
+COST_SPENT = "the ring has spent its cost of {:,.10g}"
 EXHAUSTED = "the search space has run out: no new structure could be bred"
 
 
@@ -114,6 +116,8 @@ class Termination:
                 return f"every peer has made {limit:,} evaluations"
             if signs.fewest_at_work >= limit and not self._register.finished:
                 return f"every peer that is not done has made {limit:,} evaluations"
+        if rules.cost and self._progress.others_cost + self._state.spent >= millionths(rules.cost):
+            return COST_SPENT.format(rules.cost)
         return self._ring_wide_reason(rules) or self._stall_reason(rules, NOBODY)
 
     def look(self) -> None:
@@ -284,6 +288,8 @@ class Termination:
         made = max(self._progress.others_evaluations + self._state.counted, self._shares.spent)
         if rules.evaluations and made >= rules.evaluations:
             return f"the ring has made its {rules.evaluations:,} evaluations"
+        if rules.cost and rules.cost == self.rules.cost and self._shares.is_cost_spent:
+            return COST_SPENT.format(rules.cost)
         if rules.duration_s and self._progress.elapsed_s >= rules.duration_s:
             return f"the run has lasted its {rules.duration_s:,g} s"
         return None

@@ -92,7 +92,7 @@ class ProgressTable:
         self.history: list[Sample] = []
         self.sums = Sums()
         self.summary = Summary()
-        self.others_evaluations = 0
+        self.others_evaluations = self.others_cost = 0
         self.clock = RunClock()
         self.stall = Stall()
         self.catalogue = catalogue
@@ -168,7 +168,7 @@ class ProgressTable:
 
     def heard_of(self, peer: int) -> list[Heard]:
         sessions = ((Session(r.session, r.incarnation, r.step, r.made, r.started), r) for r in self.rows_of(peer))
-        return [Heard(session, r.time, r.losses, r.totals.evaluations, r.forgotten) for session, r in sessions]
+        return [Heard(session, r.time, r.losses, r.totals.evaluations, r.forgotten, r.cost) for session, r in sessions]
 
     def accounts(self) -> dict[int, Account]:
         """Of each member that has a row here, and of each former one of which more is known than the config says."""
@@ -277,7 +277,9 @@ class ProgressTable:
                 self._merge_sums(table.sums, summary)
         self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in self.rows}
         own = (self.rows.get(self._ctx.me) or self._former.get(self._ctx.me, Account())).totals
-        self.others_evaluations = max(0, self.total.evaluations - own.evaluations)
+        total = self.total
+        self.others_evaluations = max(0, total.evaluations - own.evaluations)
+        self.others_cost = max(0, total.cost - own.cost)
         self._on_merged()
 
     def _merge_sums(self, sums: Sums, summary: Summary | None) -> None:

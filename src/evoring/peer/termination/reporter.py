@@ -84,6 +84,12 @@ class ProgressReporter:
         mine = own.totals.evaluations if own and not self._is_restored else self._state.counted
         return self._progress.others_evaluations + mine
 
+    @property
+    def cost(self) -> int:
+        """Likewise, in millionths."""
+        is_own_current = self._is_restored and self._ctx.me in self._ctx.config.by_id
+        return self._progress.others_cost + self._state.spent if is_own_current else self._progress.total.cost
+
     def note_results(self) -> None:
         if self._termination.done:  # if the run is continued, the time until then is no part of its rate
             self._rate = RateMeter()
@@ -190,6 +196,10 @@ class ProgressReporter:
             lost_evaluations=self._reporter.lost_evaluations,
             forgotten=state.forgotten,
             pruned=state.pruned,
+            cost=state.spent,
+            prices=msgspec.structs.astuple(state.prices),
+            under_way=breeder.under_way if ctx.run.stop.cost and not self._termination.reason() else (0, 0),
+            paid=0 if self._termination.reason() else breeder.paid,
             limit=Limit.TURNS if ctx.takes_turns() and not self._termination.done else breeder.weights.limit,
             given_up=breeder.weights.given_up,
             lacks=self._watchdog.lacks,

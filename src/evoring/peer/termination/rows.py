@@ -65,8 +65,12 @@ class Row(Message, frozen=True, gc=False):
     spent: tuple[int, ...] = ()  # for these three, see `goodput`
     timed: int = 0  # the evaluations in that
     recent: tuple[int, ...] = ()
+    cost: int = 0  # in millionths
+    prices: tuple[int | None, int | None] = (None, None)  # this and the next two are for `shares`, while it is absent
+    under_way: tuple[int, int] = (0, 0)
+    paid: int = 0
 
     @property
     def totals(self) -> Totals:
         made, losses = self.evaluations + self.forgotten, self.losses
-        return Totals(made, self.failures, self.infeasible, self.pruned, losses.recovered, losses.lost)
+        return Totals(made, self.failures, self.infeasible, self.pruned, losses.recovered, losses.lost, self.cost)

@@ -15,6 +15,7 @@ from evoring.proving.check.extent import early_exhaustion, overshot_budgets
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import can_read, is_sure
+from evoring.proving.check.rules import has_spent
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Evaluation, Event, Inherited
 
@@ -218,7 +219,8 @@ def _has_run_out(facts: Facts, process: Process, time: float) -> bool:
     The search leaves enough of the budget for a fork to score every old result again, or else to probe each folder.
     """
     begun = [each for each in facts.history.all(Evaluation) if each.begin <= time]
-    budget = (facts.epochs.known(process, time).stop or facts.setup.stop).evaluations or inf
+    rules = facts.epochs.known(process, time).stop or facts.setup.stop
+    budget = rules.evaluations or inf
     read = {event.fields["folder"] for event in facts.events("import_read") if event.time <= time}
     if len(read) < facts.setup.old_folders:
         old = {each.id for each in facts.history.all(Inherited)} - {each.id for each in begun}
@@ -226,7 +228,7 @@ def _has_run_out(facts: Facts, process: Process, time: float) -> bool:
         budget -= min(len(old), probes) if _knows_that_scores_are_kept(facts, process, time) else len(old)
     inherited = {each.id for each in facts.history.all(Inherited) if each.is_bred}  # scored again, as submits
     of_the_space = {each.id for each in begun if each.kind != "submitted" or each.id in inherited}
-    return len(begun) >= budget or 0 < facts.setup.space <= len(of_the_space)
+    return len(begun) >= budget or has_spent(facts, rules, time) or 0 < facts.setup.space <= len(of_the_space)
 
 
 def _knows_that_scores_are_kept(facts: Facts, process: Process, time: float) -> bool:

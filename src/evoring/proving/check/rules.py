@@ -8,13 +8,14 @@ from typing import Any
 
 import msgspec
 
+from evoring.model.costs import millionths
 from evoring.model.search import StopRules
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.termination.finish import EXHAUSTED
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import OK, Call, Child, Evaluation, Event, Operation, dotted
+from evoring.proving.history import OK, Call, Child, Evaluation, Event, Operation, Paid, dotted
 
 CHANGES: tuple[Operation, ...] = ("stop_rules", "continue", "configure")
 REFUSED = (400, 409)
@@ -92,6 +93,11 @@ def _needless_stops(facts: Facts, process: Process) -> Iterator[Breach]:
             yield facts.breach(event.time, process.peer, f"stopped, since {reason}; no rule was met")
 
 
+def has_spent(facts: Facts, rules: StopRules, time: float) -> bool:
+    spent = sum(millionths(each.cost) for each in facts.history.all(Paid) if each.time <= time)
+    return rules.cost is not None and spent >= millionths(rules.cost)
+
+
 def _is_met(facts: Facts, rules: StopRules, process: Process, time: float) -> bool:
     made = [each for each in facts.history.all(Evaluation) if each.begin <= time]
     own = sum(each.begin <= time for life in facts.machines.lives_of(process) for each in life.evaluations)
@@ -99,6 +105,7 @@ def _is_met(facts: Facts, rules: StopRules, process: Process, time: float) -> bo
     target = inf if rules.target_fitness is None else rules.target_fitness * facts.sign
     return (
         len(made) >= (rules.evaluations or inf)
+        or has_spent(facts, rules, time)
         or own >= (rules.evaluations_per_peer or inf)
         or time - began >= (rules.duration_s or inf)
         or max(map(facts.score, made), default=-inf) >= target

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 from evoring.evaluate.checks.samples import Samples
 from evoring.evaluate.checks.state import Passes, Tested
 from evoring.host.disk import LOOK_S, STALLED_LOOKS
-from evoring.peer.orders import Spooled
+from evoring.peer.orders import Answer, Spooled
 from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.peer.storage.errors import translate
 from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, UnreadableDisk, disk_error
@@ -55,6 +55,7 @@ class Medium:
         self.mark = mark
         self.of_twin = of_twin
         self.spool: list[Spooled] = []
+        self.calls: dict[int, tuple[float, Answer]] = {}  # see `breeders`
         self.note: bytes | None = None
         self.checks, self.tested = (Passes(), Samples()), Tested()
 

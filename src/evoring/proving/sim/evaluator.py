@@ -8,10 +8,11 @@ from collections.abc import Callable, Collection, Coroutine, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from random import Random
-from typing import Any, Protocol, cast
+from typing import Any, Protocol, TypeVar, cast
 
 import msgspec
 
+from evoring.evaluate import children
 from evoring.evaluate import problem as user_code
 from evoring.evaluate.checks import records
 from evoring.evaluate.checks.check import Check
@@ -49,10 +50,12 @@ from evoring.peer.orders import (
 from evoring.peer.ports import Repeating, batch_s
 from evoring.peer.timesheet import Reading, Timesheet
 from evoring.peer.waiting import resolve
-from evoring.proving.history import Child, Evaluation, Item, RecordRepeat, Repeated
+from evoring.proving.history import Child, Evaluation, Item, Paid, RecordRepeat, Repeated
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.loop import Loop
 from evoring.results.reference import STRUCTURES
+
+T = TypeVar("T")
 
 BREED_S = 0.0001
 KILLED = "the evaluator process was killed by signal 9 (Killed)"
@@ -102,19 +105,31 @@ class Logged:
     def random(self, rng: Random) -> Structure:
         return self._problem.random(rng)
 
+    def _paying(self, call: Callable[[], T]) -> T:
+        outcome: object = None
+        try:
+            outcome = returned = call()
+            return returned
+        except Infeasible as error:
+            outcome = error
+            raise
+        finally:
+            if cost := getattr(outcome, "cost", 0.0):
+                self._log(Paid(self._now(), cost))
+
     def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
-        child = self._problem.breed(parents, rng)
-        self._log(Child(self._now(), *self._process, structure_id(child).hex()))
+        child = self._paying(lambda: self._problem.breed(parents, rng))
+        self._log(Child(self._now(), *self._process, structure_id(getattr(child, "structure", child)).hex()))
         return child
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         fitness, traits, now = None, None, self._now()
         kind: Any = "new" if type(parents) is list and parents else "fill"  # it must not look into `NoParents`
         try:
-            result = self._problem.evaluate(structure, parents)
+            result = self._paying(lambda: self._problem.evaluate(structure, parents))
             fitness = fitness_of(result) if math.isfinite(fitness_of(result)) else None
-            if isinstance(result, Result) and result.violation:
-                traits = Traits(violation=result.violation)
+            if isinstance(result, Result) and (result.violation or len(result.niche)):
+                traits = Traits(niche=tuple(result.niche), violation=result.violation)
             return result
         finally:
             id, cost_s = structure_id(structure).hex(), self._cost_s
@@ -167,6 +182,10 @@ def _describe(error: Exception) -> tuple[str, str]:
     """Without folders, so that a seed replays the same wherever the code is installed."""
     line, traceback = user_code.describe(error)
     return line, re.sub(r'File "[^"]*/', 'File "', traceback)
+
+
+def failure_of(job: int, error: Exception, seconds: float) -> Failed:
+    return Failed(job, *_describe(error), seconds, isinstance(error, Infeasible), cost=children.cost_of(error))
 
 
 class FitnessLog:
@@ -354,7 +373,13 @@ class Evaluator:
 def _joined(one: Output, other: Output) -> Output | None:
     """Two outputs of one order as one, if they are of a kind and the second follows the first."""
     if isinstance(one, Bred) and isinstance(other, Bred) and one.jobs.stop == other.job:
-        return Bred(one.job, [*one.ids, *other.ids], [*one.structures, *other.structures], one.seconds + other.seconds)
+        return Bred(
+            one.job,
+            [*one.ids, *other.ids],
+            [*one.structures, *other.structures],
+            one.seconds + other.seconds,
+            one.receipts | other.receipts,
+        )
     if isinstance(one, Evaluated) and isinstance(other, Evaluated) and one.jobs.stop == other.job:
         shift = len(one.jobs)
         return msgspec.structs.replace(
@@ -365,6 +390,7 @@ def _joined(one: Output, other: Output) -> Output | None:
             metrics=one.metrics | {shift + offset: each for offset, each in other.metrics.items()},
             kept=one.kept | {shift + offset: each for offset, each in other.kept.items()},
             traits=one.traits | {shift + offset: each for offset, each in other.traits.items()},
+            costs=one.costs | {shift + offset: each for offset, each in other.costs.items()},
         )
     return None
 
@@ -540,22 +566,22 @@ class _Worker:
         rng = Random(order.seed)
         for job, parents in zip(order.jobs, order.parents, strict=True):
             try:
-                id, structure = user_code.breed(self._pool.problem, rng, [*map(user_code.Parent, parents)])
-                yield Bred(job, [id], [structure], BREED_S)
+                id, structure, receipt = user_code.child_of(self._pool.problem, rng, [*map(user_code.Parent, parents)])
+                yield Bred(job, [id], [structure], BREED_S, {job: receipt} if receipt else {})
             except Exception as error:
-                yield Failed(job, *_describe(error), 0.0, isinstance(error, Infeasible))
+                yield msgspec.structs.replace(failure_of(job, error, 0.0), rest_s=children.rest_s(error))
 
     def _evaluate(self, job: Evaluate) -> list[Output]:
         """An order of one."""
         problem, parents = self._pool.problem, [*map(user_code.Parent, job.parents[0])]
         try:
             origin = Origin(job.peer, self._loop.clock.now - self._evaluation_s, "simulated")
+            origin = user_code.paid(origin, job.receipts.get(job.ids[0]))
             record = user_code.evaluate(problem, job.ids[0], job.structures[0], parents, origin, self._pool.settings)
         except Exception as error:
             self._unlogged = self._pool.log.take(self._began)
-            self._spool(
-                job, failure := Failed(job.job, *_describe(error), self._evaluation_s, isinstance(error, Infeasible))
-            )
+            failure = failure_of(job.job, error, self._evaluation_s)
+            self._spool(job, failure, failure.cost)
             return [failure]
         self._unlogged = self._pool.log.take(self._began)
         if self._pool.files and record.fitness * self._pool.sign >= job.bars[0]:
@@ -586,16 +612,18 @@ class _Worker:
         self.recent.append(record.id)
         self._may_lead = record.fitness * self._pool.sign > job.floor
         is_loser = record is found and record.fitness * self._pool.sign < job.bars[0] and not record.traits
-        self._spool(job, record.fitness if is_loser else record)
         body = record.open()
+        cost = body.origin.evaluation_cost if body.origin else 0.0
+        self._spool(job, record.fitness if is_loser else record, cost)
         began, metrics = body.origin.time if body.origin else 0.0, {0: body.metrics} if body.metrics else {}
         kept, traits = {} if is_loser else {0: record}, {0: body.traits} if body.traits else {}
         result = Evaluated(job.job, [record.fitness], [began], [self._evaluation_s], metrics, kept, traits=traits)
+        result = msgspec.structs.replace(result, costs={0: cost}) if cost else result
         if (check := self._pool.check) and check.note(job, result):
             self.spawn(check.recheck(self))
         return result
 
-    def _spool(self, job: Evaluate, outcome: Record | Failed | float) -> None:
+    def _spool(self, job: Evaluate, outcome: Record | Failed | float, cost: float) -> None:
         """Like the real spool, this keeps two laps, and the last process's until this one has a result."""
         medium = self._pool.medium
         if medium.spool is self._pool.salvaged:
@@ -604,7 +632,7 @@ class _Worker:
             overwritten = {each.job for each in self._last_lap}
             medium.spool = [each for each in medium.spool if each.job not in overwritten]
             self._last_lap, self._lap, self._lap_began = self._lap, [], self._loop.time()
-        self._lap.append(entry := Spooled(self._previous, job.job, job.ids[0], outcome))
+        self._lap.append(entry := Spooled(self._previous, job.job, job.ids[0], outcome, cost=cost))
         medium.spool.append(entry)
         self._previous = job.job
         self.log()

@@ -22,6 +22,7 @@ from evoring.peer.replication.stock import at_hand
 from evoring.peer.search.pooled import PooledIslands
 from evoring.peer.timesheet import Timesheet
 from evoring.proving import history
+from evoring.proving.sim.breeders import Breeders
 from evoring.proving.sim.bundles import Bundles, holders_of
 from evoring.proving.sim.cpu import MEMBER_S, REQUEST_S, ROW_S, Thread
 from evoring.proving.sim.disk import Disk, Health, Medium
@@ -112,6 +113,9 @@ class Process:
             ports, zone=place.zone, bundles=bundles, evaluators_clock=lambda: self.loop.clock.now
         )
         ports = dataclasses.replace(ports, timesheet=evaluator.read_timesheet)
+        if stage.run.problem.breeders:
+            breeders = Breeders(evaluator.problem, self.medium.calls, self.loop, stage.scenario.workload.breeding_s)
+            ports = dataclasses.replace(ports, breeders=breeders)
         if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
             source = OldFolders(stage.old, stage.run, place.id)
             ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, evaluator.works))
@@ -212,6 +216,7 @@ class Process:
         self._disk.cut(keep_unsynced=self._rng.random() < (0.2 if power_loss else 0.5))
         if power_loss:
             del self.medium.spool[self._rng.randrange(len(self.medium.spool) + 1) :]
+            self.medium.calls = {job: each for job, each in self.medium.calls.items() if each[0] <= self.loop.clock.now}
             self.medium.files.lose_power(self._rng)
         self.loop.kill()
         self.peer = self._api = self._evaluator = None

@@ -32,6 +32,7 @@ from msgspec.structs import replace
 from evoring.client import Client
 from evoring.model import views
 from evoring.model.candidate import ID_BYTES
+from evoring.model.costs import millionths
 from evoring.model.errors import EvoringError, OtherVersion, Unsure
 from evoring.model.gaps import Count
 from evoring.model.history import Store, catalogue
@@ -290,9 +291,10 @@ class _Fetch:
 def _progress(status: views.Status, ring: views.Ring) -> Progress:
     recovered = status.former_recovered + sum(each.times_recovered for each in ring.members)
     lost = status.former_lost + sum(each.times_lost for each in ring.members)
+    counts = status.evaluations, status.failures, status.infeasible + status.pruned, status.pruned
     return Progress(
         {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in ring.members},
-        Totals(status.evaluations, status.failures, status.infeasible + status.pruned, status.pruned, recovered, lost),
+        Totals(*counts, recovered, lost, millionths(status.cost)),
         status.elapsed_s,
         list(status.failure_causes),
         ring.history,

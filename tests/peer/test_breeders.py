@@ -1,0 +1,194 @@
+"""People pay for calls of a model, so each answer is used and counted once, and `stop.cost` holds."""
+
+import pytest
+from msgspec.structs import replace
+
+import evoring
+from evoring.model.costs import PER_UNIT
+from evoring.model.search import IslandSettings, ProblemSettings, StopRules
+from evoring.proving.faults import Churn, Continue, Drain, Kill, Partition, PowerLoss, Stop, Terminate
+from evoring.proving.history import Evaluation
+from evoring.proving.workload import Shape
+from tests.peer.watched import calm, events, evolving, watch
+
+
+class Model:
+    """It keeps the bill. A structure is its call's number, and how it fares."""
+
+    def __init__(self, price=lambda rng: 1.0, repeats=0.0, broken=0.0, refused=0.0, unusable=0.0, per_evaluation=0.0):
+        self.price, self.per_evaluation = price, per_evaluation
+        self.repeats, self.broken, self.refused, self.unusable = repeats, broken, refused, unusable
+        self.bill, self.new, self.evaluated, self.seen, self.notes = [], set(), set(), [], []
+
+    def random(self, rng):
+        return [0, True]
+
+    def breed(self, parents, rng):
+        if rng.random() < self.refused:
+            raise evoring.RateLimited(rng.choice([None, 2.0]))
+        self.bill.append(cost := self.price(rng))
+        self.notes += [(each.structure[0], each.notes, each.cost) for each in parents]
+        if rng.random() < self.unusable:
+            if rng.random() < 0.5:
+                raise evoring.Infeasible("no code", cost=cost)
+            return evoring.Child([0, True], {"no JSON": object()}, cost)
+        if rng.random() < self.repeats:
+            return evoring.Child(parents[0].structure, cost=cost)
+        self.new.add(number := len(self.bill))
+        return evoring.Child([number, rng.random() >= self.broken], {"call": number}, cost)
+
+    def evaluate(self, structure, parents):
+        number, works = structure
+        self.evaluated.add(number)
+        if not works:
+            raise ValueError(f"program {number} is broken")
+        return evoring.Result(float(number * 7919 % 997), cost=self.per_evaluation)
+
+
+def play(model, stop, duration_s, faults=(), peers=4, breeders=16, slots=2, niches=(), cost_s=1.0):
+    """Gives the run, and the ring's cost as each peer last knew it."""
+    scenario = calm(peers, IslandSettings(2, 10), stop=stop, workload=Shape(cost_s=cost_s), duration_s=duration_s)
+    search = replace(scenario.search, problem=ProblemSettings(breeders=breeders, niches=niches))
+    scenario = replace(scenario, search=search, ring=replace(scenario.ring, evaluators=slots), faults=faults)
+    costs = {}
+
+    def look(stage, machines):
+        costs.clear()
+        costs.update({id: node.progress_reporter.cost / PER_UNIT for id, node in evolving(machines).items()})
+
+    return watch(scenario, look, 0.25, model), set(costs.values())
+
+
+def reasons(run):
+    return {event.fields["reason"] for event in events(run, "done")}
+
+
+@pytest.mark.parametrize(("budget", "peers", "breeders"), [(300, 4, 16), (40, 1, 16), (25, 12, 4), (300, 4, 0)])
+def test_a_calm_ring_spends_its_cost_and_evaluates_all_that_it_bought(budget, peers, breeders):
+    model = Model(repeats=0.1, broken=0.2, unusable=0.05)
+    run, costs = play(model, StopRules(cost=budget), 150, peers=peers, breeders=breeders)
+    assert reasons(run) == {f"the ring has spent its cost of {budget}"}
+    assert costs == {sum(model.bill)} == {budget}
+    assert model.new <= model.evaluated
+
+
+def test_costs_that_vary_and_grow_exceed_the_budget_by_less_than_the_dearest_call():
+    model = Model(price=lambda rng: rng.uniform(0.001, 0.003) * (1 + len(model.bill) / 300))
+    _, (cost,) = play(model, StopRules(cost=1.5), 220)
+    assert cost == pytest.approx(sum(model.bill), abs=1e-4)
+    assert 1.5 <= cost <= 1.5 + max(model.bill)
+
+
+@pytest.mark.parametrize("faults", [(), (Kill(at_s=8, repeat=5, every_s=5, for_s=1),)])
+def test_the_costs_of_evaluations_count_too(faults):
+    model = Model(per_evaluation=0.5)
+    run, (cost,) = play(model, StopRules(cost=400), 130, faults)
+    assert cost == sum(model.bill) + 0.5 * len(run.history.all(Evaluation))
+    assert 400 <= cost < 401.5
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        Churn(per_minute=1.5, down_s=3, for_s=90),
+        Kill(at_s=25, victims="everyone", for_s=2, repeat=3, every_s=7),
+        Kill(at_s=25, victims=(1,), for_s=100),
+        Terminate(at_s=25, victims="everyone", for_s=30),
+        Drain(at_s=25, victims=(1,)),
+    ],
+)
+def test_no_kill_or_drain_loses_an_answer_or_counts_one_twice(fault):
+    model = Model(repeats=0.1)
+    _, costs = play(model, StopRules(cost=400), 220, (fault,))
+    assert max(costs) == sum(model.bill)
+    assert 400 <= sum(model.bill) <= 408
+    assert model.new <= model.evaluated
+
+
+@pytest.mark.parametrize("disk", ["intact", "empty"])
+def test_a_machine_that_goes_down_loses_only_the_calls_under_way(disk):
+    model = Model()
+    _, (cost,) = play(model, StopRules(cost=400), 180, (PowerLoss(at_s=35, victims=(1,), for_s=5, disk=disk),))
+    most = 16 + 4 * (disk == "empty")  # with the answers of the last seconds, which have no copy yet
+    assert 400 <= cost < sum(model.bill) <= 400 + most
+    assert len(model.new - model.evaluated) <= most
+
+
+def test_the_loss_of_every_copy_gives_no_money_back():
+    model = Model()
+    fault = Kill(at_s=50, victims=(0, 1, 2, 3), for_s=2, disk="empty")
+    play(model, StopRules(cost=900), 230, (fault,), peers=9)
+    assert 900 <= sum(model.bill) <= 900 + 4 * 20
+
+
+def test_a_partition_that_heals_in_time_costs_nothing_more():
+    model = Model()
+    _, costs = play(model, StopRules(cost=600), 200, (Partition(at_s=15, victims=(0, 1), for_s=40),), peers=5)
+    assert costs == {sum(model.bill)} == {600}
+    assert model.new <= model.evaluated
+
+
+def test_each_side_of_a_long_partition_spends_at_most_what_was_left():
+    model = Model()
+    run, (cost,) = play(model, StopRules(cost=200), 200, (Partition(at_s=20, victims=(0, 1), for_s=150),), peers=5)
+    assert 200 <= cost == sum(model.bill) < 400
+    assert reasons(run) == {"the ring has spent its cost of 200"}
+
+
+def test_a_stop_keeps_the_paid_children_for_a_continue():
+    model = Model()
+    _, costs = play(model, StopRules(cost=300), 220, (Stop(at_s=30), Continue(at_s=80, to={"cost": 320})))
+    assert costs == {sum(model.bill)} == {320}
+    assert model.new <= model.evaluated
+
+
+@pytest.mark.parametrize("faults", [(), (Kill(at_s=30, victims=(1,), for_s=3),)])
+def test_a_budget_of_evaluations_buys_no_child_too_many(faults):
+    model = Model(repeats=0.1)
+    run, _ = play(model, StopRules(evaluations=200), 130, faults)
+    assert len(run.history.all(Evaluation)) == 200
+    assert model.new <= model.evaluated
+
+
+def test_evaluators_stay_busy_and_few_children_are_too_late_for_the_duration():
+    model = Model(repeats=0.1, refused=0.1)
+    run, _ = play(model, StopRules(duration_s=200), 230, peers=2, breeders=64, slots=4)
+    steady = [each for each in run.history.all(Evaluation) if 40 <= each.begin - run.zero_s < 170]
+    assert len(steady) > 0.95 * 130 * 8
+    assert len(model.new - model.evaluated) < 0.02 * len(model.new)
+    assert not events(run, "evaluation_failed")
+
+
+def test_slow_evaluations_get_no_long_queue_of_paid_children():
+    model = Model()
+    play(model, StopRules(), 400, peers=1, breeders=64, cost_s=60)
+    assert len(model.bill) <= len(model.evaluated) + 5
+
+
+@pytest.mark.parametrize("breeders", [16, 0])
+def test_a_rate_limit_only_slows_breeding(breeders):
+    model = Model(refused=0.9)
+    run, costs = play(model, StopRules(cost=30), 400, peers=2, breeders=breeders)
+    assert costs == {30}
+    assert not events(run, "evaluation_failed")
+
+
+def test_breed_sees_notes_failures_and_the_elites_of_other_niches():
+    class Curious(Model):
+        def breed(self, parents, rng):
+            self.seen.append((parents[0], evoring.island()))
+            return super().breed(parents, rng)
+
+        def evaluate(self, structure, parents):
+            return replace(super().evaluate(structure, parents), niche=[structure[0] % 5])
+
+    play(model := Curious(broken=0.3), StopRules(cost=150), 120, peers=2, niches=(5,))
+    assert all(
+        (notes, cost) == (({"call": number}, 1.0) if number else ({}, 0.0)) for number, notes, cost in model.notes
+    )
+    parent, island = model.seen[-1]
+    assert sorted(each.niche for each in island.elites) == [(each,) for each in range(5) if (each,) != parent.niche]
+    assert len(island.failures) == 8
+    for failure in island.failures:
+        assert failure.error == f"ValueError: program {failure.notes['call']} is broken"
+        assert failure.structure == [failure.notes["call"], False]
