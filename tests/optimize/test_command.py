@@ -174,7 +174,9 @@ def test_a_mistake_is_refused_before_the_search(options, reason):
 def test_the_last_failed_folders_are_kept_and_those_of_a_power_cut_are_removed(tmp_path):
     command = Command("echo {x} > solver.log; echo $TMPDIR; exit 3")
     for x in range(8):
-        with pytest.raises(EvoringError, match=rf"status 3\nThe end of solver.log:\n> {x}\nIts folder is ") as failure:
+        with pytest.raises(
+            EvoringError, match=rf"status 3\nIts last output:\n.*\nThe end of solver.log:\n> {x}\nIts folder is "
+        ) as failure:
             command({"x": x})
     kept = sorted((tmp_path / "cache/evoring/failed").iterdir())
     assert [(each / "solver.log").read_text() for each in kept] == [f"{x}\n" for x in range(3, 8)]
@@ -184,13 +186,27 @@ def test_the_last_failed_folders_are_kept_and_those_of_a_power_cut_are_removed(t
 
 
 def test_minimize_keeps_to_the_template_of_its_call_and_takes_an_edit_for_another_function(tmp_path):
-    write(
-        deck="{x}\n",
-        run=f"#!/bin/sh\ncat deck; echo '{{x}} 0' > new; mv -f new {tmp_path}/case/deck",
-    )
-    command, space = Command("./run", "case", fill=["deck"]), {"x": Float(0, 1)}
+    run = f"#!/bin/sh\necho {{x}} $(head -c1 large); echo 1 > new; mv -f new {tmp_path}/case/large"
+    write(large="0" * 2_000_000, run=run)
+    command, space = Command("./run", "case", {"fitness": {"column": 1}, "k": {"column": 2}}), {"x": Float(0, 1)}
     search = evoring.minimize(command, space, evaluations=10, workers=2)
-    assert [each.fitness for each in search.top] == [each.structure["x"] for each in search.top]
+    assert [(each.fitness, each.metrics) for each in search.top] == [(e.structure["x"], {"k": 0}) for e in search.top]
     assert search.failures == 0 and not os.listdir("tmp")
     with pytest.raises(InvalidInput, match="function"):
         evoring.minimize(command, space, evaluations=20, dir=search.dir)
+
+
+def test_a_failed_program_costs_no_worker_unless_a_function_has_called_it(tmp_path):
+    command, space = Command(f"echo $PPID >> {tmp_path}/workers; [ {{n}} -lt 9 ] && echo 1"), {"n": evoring.Int(0, 12)}
+    options = {
+        "evaluations": 6,
+        "workers": 1,
+        "points": [{"n": n} for n in (0, 9, 1, 10, 2, 3)],
+        "outputs": ["workers"],
+    }
+    counts = []
+    for function in (command, lambda p: command(p)):
+        assert evoring.minimize(function, space, **options).failures == 2
+        counts.append(len(set(Path("workers").read_text().split())))
+        Path("workers").unlink()
+    assert counts[0] + 2 <= counts[1]

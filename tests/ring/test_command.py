@@ -21,7 +21,8 @@ def temporary(tmp_path, monkeypatch):
     (folder := tmp_path / "tmp").mkdir()
     monkeypatch.setenv("TMPDIR", str(folder))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-    return folder
+    yield folder
+    until(lambda: not any("/.evoring-work-" in top for top, _, _ in os.walk(tmp_path)), "the evaluators' copies to go")
 
 
 def working_in(folder):
@@ -48,11 +49,10 @@ def test_the_example_scores_rightly_through_a_kill_and_an_edit_of_its_template(t
         ring.await_evaluations(peer, 20)
     assert "the edited project gives" in refusal("update", *ring.at)
     evoring("submit", *ring.at, json.dumps({"width": 0.005, "height": 0.3, "ribs": 0, "material": "steel"}), code=2)
-    (cause,) = until(lambda: ask("failures", *ring.at)["causes"], "the failure")
-    assert cause["error"] == "the command exited with status 1" and "> no convergence" in cause["traceback"]
     evoring("stop", *ring.at)
     ring.await_finish()
     (cause,) = ask("failures", *ring.at)["causes"]
+    assert cause["error"] == "the command exited with status 1" and cause["traceback"].count("> no convergence") == 1
     kept = Path(re.search(r"Its folder is (\S+)", cause["traceback"])[1])
     assert f"width     {cause['structure']['width']}\n" in (kept / "beam.deck").read_text()
     evoring("history", *ring.at, "--out", history := tmp_path / "history.csv")
@@ -72,18 +72,17 @@ timeout_s = {timeout_s}
 options.space.x = {{ float = [0, 1] }}
 options.command = '''
 (setsid sleep 999 > /dev/null 2>&1 &); sleep 999 & mktemp -d > /dev/null
-if rm {hang} 2> /dev/null; then echo stuck; touch hangs; wait; fi; echo {{x}}'''
+if [ {{x}} = 0.123 ]; then echo stuck; touch hangs; wait; fi; echo {{x}}'''
 """
 
 
 @pytest.mark.parametrize("end", ["timeout", "worker", "peer", "launcher and peer"])
 def test_no_process_or_folder_outlasts_its_evaluation(tmp_path, temporary, launch, end):
     (project := tmp_path / "project").mkdir()
-    hang = tmp_path / "hang"
-    (project / "search.toml").write_text(LINGERS.format(timeout_s=3 if end == "timeout" else 600, hang=hang))
+    (project / "search.toml").write_text(LINGERS.format(timeout_s=3 if end == "timeout" else 600))
     launcher = launch("run", project / "search.toml", "--peers", 1, "--evaluators", 1, dir=tmp_path / "ring")
     launcher.await_evaluations(0, 5)
-    hang.touch()
+    client = launch("submit", '{"x": 0.123}', dir=tmp_path / "ring")
     folder = until(lambda: next(temporary.glob("*/work/hangs"), None), "an evaluation to hang").parents[1]
     assert sorted(working_in(temporary)) == sorted(working_in(folder)) or end == "timeout"
     if end == "worker":
@@ -95,8 +94,8 @@ def test_no_process_or_folder_outlasts_its_evaluation(tmp_path, temporary, launc
         os.kill(launcher.pids()[0], signal.SIGKILL)
     until(lambda: not (working_in(folder) or folder.exists()), "the evaluation to go")
     if end == "timeout":
-        (cause,) = until(lambda: ask("failures", "--dir", tmp_path / "ring")["causes"], "the failure")
-        assert "timed out" in cause["error"] and "> stuck" in cause["traceback"]
+        assert "timed out" in client.wait(code=2)
+        until(lambda: "> stuck" in evoring("failures", "--dir", tmp_path / "ring").stdout, "its last output")
     launcher.kill()
     launcher.kill_peers()
     until(lambda: is_clear(temporary), "all to go")

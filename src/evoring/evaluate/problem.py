@@ -47,7 +47,7 @@ _OUR_FOLDERS = (os.path.join(_OURS, "evaluate", ""), os.path.join(_OURS, "model"
 
 
 class ProgramFailed(EvoringError):
-    """Its arguments are the reason, and details that stand in place of a traceback."""
+    """Its arguments are the reason, and details in place of a traceback. No user code has run in the worker."""
 
     def __str__(self) -> str:
         return "\n".join(self.args)

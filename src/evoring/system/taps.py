@@ -18,7 +18,7 @@ UNTAPPED, SILENT, HAS_PRINTED = range(3)
 NO_ID = bytes(16)
 PIPE_BYTES = 64 * 1024  # one read takes all that a pipe holds, so it splits no mark
 LINE_BYTES = 8 * 1024
-TAIL_BYTES = 2000
+TAIL_BYTES, LAST_OUTPUT = 2000, "Its last output:"
 TIME_FORMAT = "%Y-%m-%d %H:%M:%S"
 
 _MARK = b"\0evoring\0"

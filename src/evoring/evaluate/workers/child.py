@@ -26,6 +26,7 @@ from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings
 from evoring.system.framing import LENGTH, Deframer, FrameTooLong
 from evoring.system.relay import STANDARD_ERROR, Relay
+from evoring.system.taps import LAST_OUTPUT
 
 LOAD_TIMEOUT_S = 600.0  # or the timeout of an evaluation, if that is longer
 CLOSE_S = 2.0
@@ -90,7 +91,8 @@ class WorkerProcess:
     def with_last_output(self, error: str, traceback: str, id: bytes | None = None) -> str:
         """The traceback of a failure, behind what its job has printed last."""
         printed = self.output.last_output(self._tap, id).strip() if self.output and self._tap else ""
-        return f"Its last output:\n{textwrap.indent(printed, '> ')}\n{traceback or error}" if printed else traceback
+        is_new = printed and not traceback.startswith(LAST_OUTPUT)
+        return f"{LAST_OUTPUT}\n{textwrap.indent(printed, '> ')}\n{traceback or error}" if is_new else traceback
 
     def distrust_server(self) -> None:
         """What it has loaded may be out of date. Later workers come from a new one, unless they do so already."""

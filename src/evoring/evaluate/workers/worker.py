@@ -452,7 +452,7 @@ class Worker:
             line, is_interrupted = problem.describe(error)[0].removeprefix("Pruned: "), isinstance(error, Interrupted)
             report = error.last_report or {}
             return protocol.Raised(job, line, "", seconds, True, previous, report, is_interrupted, cost=cost)
-        self._is_spent |= not isinstance(error, Infeasible)
+        self._is_spent |= not isinstance(error, Infeasible | problem.ProgramFailed)
         return protocol.Raised(
             job, *problem.describe(error), seconds, isinstance(error, Infeasible), previous, cost=cost
         )

@@ -7,9 +7,10 @@ from typing import Any
 
 import msgspec
 
+from evoring.evaluate.problem import ProgramFailed
 from evoring.model.candidate import Result
 from evoring.model.checks import convert
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.search import Count, ProblemSettings
 from evoring.optimize.commands.figures import STDOUT
 from evoring.optimize.commands.program import Options, Program
@@ -76,7 +77,10 @@ class Command(FunctionProblem):
 
     def __call__(self, parameters: Mapping[str, Any]) -> Result:
         """One evaluation, with `fitness` as its objective."""
-        return Program(self._options, parameters, ProblemSettings())(parameters)
+        try:
+            return Program(self._options, parameters, ProblemSettings())(parameters)
+        except ProgramFailed as error:  # the caller's code may leave anything behind, so its worker is replaced
+            raise EvoringError(str(error)) from None
 
 
 class _Parameter(msgspec.Struct, forbid_unknown_fields=True):

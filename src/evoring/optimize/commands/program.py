@@ -25,7 +25,7 @@ from evoring.optimize.commands.placeholders import SEED, Placeholders, Values
 from evoring.optimize.commands.template import Template
 from evoring.optimize.space import Space
 from evoring.optimize.spaces.encoding import Encoding
-from evoring.system.taps import PIPE_BYTES, TAIL_BYTES
+from evoring.system.taps import LAST_OUTPUT, PIPE_BYTES, TAIL_BYTES
 
 LOOK_S = 0.1  # at a program that has ended, while others that it started hold its pipes
 CHECKED_POINTS = 64
@@ -45,7 +45,7 @@ class Program:
         self._command, self._marks = options.command, Placeholders(parameters)
         self._figures = Figures(options.result, settings.objective_names)
         results = set(self._figures.files)
-        self._template = Template(options.template, self._marks, options.fill, results, settings.inputs)
+        self._template = Template(options.template, self._marks, options.fill, results, settings)
         line = self._command if isinstance(self._command, str) else " ".join(self._command)
         written = (*self._marks.found_in(line), *(each for each, _ in self._template.placeholders()))
         self._used = sorted(set(map(self._marks.name_in, written)))
@@ -73,7 +73,7 @@ class Program:
                 _run(*self._marks.command(self._command, values), folder)
                 return self._figures.read(work, folder / "stdout")
             except Unreadable as reason:
-                log = "".join(_last_log(work, began_ns))
+                log = "".join(_last_words(folder, began_ns))
                 raise ProgramFailed(str(reason), log + folders.keep(folder)) from None
 
 
@@ -94,7 +94,7 @@ def _run(arguments: list[str], variables: dict[str, str], folder: Path) -> None:
         stack.callback(process.kill)
         for stream, chunk in _output(process):
             files[stream].write(chunk)
-            with suppress(OSError):  # for `evoring logs`, and for the last output of a failure or a timeout
+            with suppress(OSError):  # for `evoring logs`, and for the last output at a timeout
                 os.write(1 + stream, chunk)
         status = process.wait()
     if status < 0:
@@ -121,13 +121,21 @@ def _output(process: "subprocess.Popen[bytes]") -> Iterator[tuple[int, bytes]]:
                 del streams[descriptor]
 
 
-def _last_log(work: Path, began_ns: int) -> Iterator[str]:
+def _last_words(folder: Path, began_ns: int) -> Iterator[str]:
     """Many solvers say what went wrong only in a file."""
+    work = folder / folders.WORK
     with suppress(OSError):
-        times = {path: path.stat().st_mtime_ns for path in work.rglob("*") if path.is_file()}
-        logs = [path for path in times if times[path] >= began_ns and "log" in path.name.lower()]
-        if last := max(logs, key=times.__getitem__, default=None):
-            with last.open("rb") as file:
-                file.seek(max(0, last.stat().st_size - TAIL_BYTES))
-                tail = file.read().decode(errors="replace").strip()
-            yield f"The end of {last.relative_to(work)}:\n{textwrap.indent(tail, '> ')}\n" * bool(tail)
+        yield _quoted(LAST_OUTPUT, folder / "stdout", folder / "stderr")
+        times = {path: path.stat().st_mtime_ns for path in work.rglob("*[Ll][Oo][Gg]*") if path.is_file()}
+        if (last := max(times, key=times.__getitem__, default=None)) and times[last] >= began_ns:
+            yield _quoted(f"The end of {last.relative_to(work)}:", last)
+
+
+def _quoted(heading: str, *paths: Path) -> str:
+    tails = b""
+    for path in paths:
+        with path.open("rb") as file:
+            file.seek(max(0, path.stat().st_size - TAIL_BYTES))
+            tails += file.read().rstrip() + b"\n"
+    text = tails.decode(errors="replace").strip()
+    return f"{heading}\n{textwrap.indent(text, '> ')}\n" if text else ""

@@ -13,9 +13,10 @@ from evoring.evaluate.project.contents import walk
 from evoring.evaluate.project.selection import is_clutter
 from evoring.evaluate.watch.audit import Unwatched
 from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
 from evoring.optimize.commands.placeholders import Placeholders, Values
 
-HELD_BYTES = 1_000_000  # a larger file is copied from the disk, unless it has placeholders
+HELD_BYTES = 1_000_000  # where a snapshot protects a larger file, that is copied from the disk
 _HEAD_BYTES = 8192  # a file with a zero among these is no text
 _PYTHON = re.compile(rb"#!.*python")
 
@@ -32,10 +33,10 @@ class Template:
     """It is read once. So `minimize` hashes and sends it as a part of the function, and no later edit reaches it."""
 
     def __init__(
-        self, top: str | None, marks: Placeholders, fill: list[str] | None, results: set[str], inputs: tuple[str, ...]
+        self, top: str | None, marks: Placeholders, fill: list[str] | None, results: set[str], settings: ProblemSettings
     ) -> None:
         """Old `results` are left out, so that none can pass for a new one. Links to `inputs` stay links."""
-        self._marks = marks
+        self._marks, self._holds_all, inputs = marks, settings.is_a_call, settings.inputs
         self._folders: list[str] = []
         self._files: dict[str, _File] = {}
         self._links: dict[str, str] = {}
@@ -70,7 +71,7 @@ class Template:
         is_listed = fill is None or any(fnmatchcase(name, os.path.normpath(each)) for each in fill)
         with open(path, "rb") as file:
             content, facts = file.read(_HEAD_BYTES), os.fstat(file.fileno())
-            is_text, is_small = is_listed and 0 not in content, facts.st_size <= HELD_BYTES
+            is_text, is_small = is_listed and 0 not in content, self._holds_all or facts.st_size <= HELD_BYTES
             content += file.read() if is_text or is_small else b""
         found = sorted(self._marks.found_in(_decoded(content))) if is_text else []
         if found and fill is None and (name.endswith(".py") or _PYTHON.match(content)):
