@@ -4,11 +4,12 @@ import statistics
 from collections import Counter
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from evoring.model.candidate import Result
-from evoring.model.search import IslandSettings, ProblemSettings
+from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings
 from evoring.peer.search.islands import OPEN, WIDE, Islands
 from evoring.peer.search.wide import SIZE, WideIsland
 from evoring.proving.faults import Join, Kill, Partition
@@ -143,6 +144,28 @@ def test_pushes_reach_every_peer_within_their_budget(peers, weights_bytes):
     )
     bests = [best for _, best in last]
     assert max(bests) - min(bests) < 0.1 * max(bests)
+
+
+def test_peers_that_make_many_results_hear_more_pushes():
+    scenario = ring(4, 16, duration_s=15)
+    first, last = nodes_at(
+        scenario, Climb(weights=bytes(25_000)), [5, 15], lambda node: node.ctx.rpc.sent_bytes["pushes"]
+    )
+    made_bytes = 10 * 64 / 0.8 * 25_000
+    assert 4 * 10 * 60_000 < sum(last) - sum(first) < 0.6 * made_bytes
+
+
+class Steep(Climb):
+    def breed(self, parents, rng):
+        return parents[0].structure + rng.gauss(0, 1)
+
+
+def test_leaders_that_the_floor_is_about_to_pass_are_not_sent():
+    scenario = replace(ring(10, 2, duration_s=7), workload=Shape(cost_s=0.05))
+    scenario = replace(scenario, search=replace(scenario.search, archive=ArchiveSettings(size=25)))
+    first, last = nodes_at(scenario, Steep(), [4, 7], lambda node: (node.migration.deliveries, node.state.made))
+    delivered, made = np.sum(last, axis=0) - np.sum(first, axis=0)
+    assert 0 < delivered < 2 / 3 * made
 
 
 def test_on_a_plateau_the_children_go_to_the_other_islands_and_the_pushes_stop():

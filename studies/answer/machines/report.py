@@ -64,8 +64,9 @@ def report(collected: Path, /, *targets: float) -> None:
     _phase("Stop until done", {each: each.first("done", stopped) - stopped for each in machines})
     _phase("Stop until finished", {each: each.first("finished") - stopped for each in machines})
     print(f"\nStart: {began - launched:.1f} s after the launch. Best: {rows[:, LOSS].min()} after {end - began:.0f} s")
-    for window in ((began, began + 30), (began + 30, end)):
-        _use(machines, rows, *window, began)
+    _use(machines, rows, began, began + 30, began)
+    if end > began + 45:
+        _use(machines, rows, began + 30, end, began)
     reads = [
         (e - b, best)
         for each in machines

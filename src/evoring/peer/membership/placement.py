@@ -87,6 +87,14 @@ class Placement:
         return max(self.capacities.values(), default=1)
 
     @functools.cached_property
+    def narrowest(self) -> int:
+        return min(self.capacities.values(), default=1)
+
+    @functools.cached_property
+    def all_capacity(self) -> int:
+        return sum(self.capacities.values()) or 1
+
+    @functools.cached_property
     def median_capacity(self) -> int:
         """The capacity of the peer that has the ring's median evaluator."""
         capacities = sorted(self.capacities.values()) or [1]

@@ -148,7 +148,7 @@ class Migration:
     def _sort_every_s(self) -> float:
         """Only what was there at a sort is sent."""
         outbox = self._outbox
-        if outbox.bar() > outbox.floor_score > -math.inf:
+        if outbox.bar() > outbox.floor_score > -math.inf or outbox.exceeds_its_share:
             return OUTRUN_S
         return 0.0 if len(outbox) + len(outbox.delivered) <= SORTED_AT_ONCE else RETRY_S / 2
 

@@ -27,7 +27,7 @@ from evoring.peer.waiting import now
 
 PUSHES_PER_S = 28  # that any peer may hear, and on average send
 BYTES_PER_S = 36_000  # likewise
-MOST_PUSHES_PER_S = 100  # where peers make so many results
+MOST_PUSHES_PER_S = 100  # where all peers make many results
 ENVELOPE_BYTES = 150
 BURST_S = 2.0
 WAIT_SHARE = 0.05  # of the time between two pushes
@@ -123,10 +123,10 @@ class Pushes:
 
     @property
     def _per_s(self) -> float:
-        """A peer may also hear as many as it makes, since while the search gains it copies each of those thrice."""
-        made_per_s = self._ctx.members.placement.median_capacity / self._evaluation_s()
+        """A peer may also hear half as many as it makes, since it copies each of those several times meanwhile."""
+        made_per_s = self._ctx.members.placement.narrowest / self._evaluation_s()
         least = min(PUSHES_PER_S, BYTES_PER_S / (self._size_bytes + ENVELOPE_BYTES))
-        return max(least, min(made_per_s, MOST_PUSHES_PER_S))
+        return max(least, min(made_per_s / 2, MOST_PUSHES_PER_S))
 
     def _pass_time(self, wide: WideIsland) -> None:
         passed_s, self._counted_at = now() - self._counted_at, now()

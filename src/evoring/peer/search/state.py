@@ -58,6 +58,7 @@ class State:
         self.finished: deque[tuple[int, bytes]] = deque(maxlen=MOST_FINISHED)  # the session's count, and packed ids
         self.tried = IdSet()  # not saved; it spares the owners of popular structures
         self.outbox, self.islands.awaits_a_repeat = outbox, outbox.withholds
+        outbox.peers_are_alike = lambda: self.islands.wide_share > 0.5
         self.to_retry = Retries()
         self.generation: Generation | None = None  # of the ring's distribution
         self.is_restored = False
