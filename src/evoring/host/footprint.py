@@ -7,6 +7,7 @@ studies/footprint.py compares these estimates with real rings.
 import bisect
 import math
 import shutil
+import zlib
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from evoring.host.history.files import FREE_BYTES
 from evoring.host.resources import allowed_memory
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
@@ -21,6 +23,7 @@ from evoring.model.search import Run, configured
 from evoring.peer.archive.budget import Budget, expected_elites
 from evoring.peer.island_replication.replica import CACHED_OWNERS
 from evoring.peer.island_replication.replicator import COPIES
+from evoring.peer.replication.history import COPIES as HISTORY_COPIES
 from evoring.peer.search.islands import LINEAGES
 from evoring.peer.search.known import REMEMBERED
 
@@ -32,6 +35,7 @@ LOGS_BYTES = 130e6  # the write-ahead log, the event log and the printed output,
 SPOOL_BYTES = 67e6  # an evaluator's latest results, at their limit
 SPOOLED_CANDIDATES = 1000
 BUNDLES_IN_HAND = 6  # for each evaluator, as parents, copies of them and results; and as many for the check
+LEAST_HISTORY_MB, HISTORY_MB_EACH, MOST_HISTORY_MB = 200, 300, 4000  # the second is for each evaluator
 PAGE_SLACK = 1.1
 KNOWN_ID_BYTES = 10  # on disk, with the unused room in its page
 ELITE_BYTES = 3000  # in the index and the store
@@ -119,6 +123,25 @@ def _link_need(run: Run, evaluators: int) -> str:
     )
 
 
+def history_bytes(run: Run, evaluators: int) -> tuple[float, float]:
+    """The limit of a peer's history with its copies of others', and how much of that it takes even of a full disk."""
+    most_mb = run.history.disk_mb or min(HISTORY_MB_EACH * max(1, evaluators), MOST_HISTORY_MB)
+    return HISTORY_COPIES * 1e6 * most_mb, HISTORY_COPIES * 1e6 * (run.history.disk_mb or LEAST_HISTORY_MB)
+
+
+def _history_reach(run: Run, evaluators: int, size_bytes: float) -> str:
+    """Empty if it has room for the whole run. A row's size is fitted to `studies/history.py` and the pitch problem."""
+    structure_bytes = len(zlib.compress(run.reference.structure.encode()))
+    rows = size_bytes / min(HISTORY_COPIES, _peers(run)) / max(70 + structure_bytes / 3.5, structure_bytes / 2)
+    hours = rows * run.reference.seconds / max(1, evaluators) / 3600
+    if _within_the_budget(run, math.ceil(rows * _peers(run))) < rows * _peers(run):
+        return ""
+    if 3600 * hours > (run.stop.duration_s or math.inf):
+        return ""
+    time = f"{hours / 24:,.0f} days" if hours >= 48 else f"{hours:.0f} hours" if hours >= 2 else "under two hours"
+    return f"about {rows / 1e6:,.1f} million evaluations" + f", or {time} at the trial's speed" * bool(hours)
+
+
 def disk_need(run: Run, evaluators: int) -> Need:
     islands = _members(run) * run.candidate_bytes
     copies, cached = (1 + min(count, _peers(run) - 1) for count in (COPIES, COPIES + CACHED_OWNERS))
@@ -126,7 +149,7 @@ def disk_need(run: Run, evaluators: int) -> Need:
     archive = 2 * max(1e6 * run.archive.disk_mb, elites)  # with its spare copies
     spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * _record_bytes(run))
     spools += BUNDLES_IN_HAND * (evaluators + 1) * (run.candidate_bytes - _record_bytes(run))
-    history = 2e6 * run.history.disk_mb  # with its copies of others'
+    _, history = history_bytes(run, evaluators)
     bests = LINEAGES * run.candidate_bytes  # of lineages, which outlast their members
     known = KNOWN_ID_BYTES * _within_the_budget(run, REMEMBERED)
     most = PAGE_SLACK * (cached * (islands + bests) + archive) + spools + LOGS_BYTES + history + known
@@ -175,7 +198,7 @@ def check_room(run: Run, folders: list[Path], evaluators: int) -> list[str]:
         return []
     memory, source = allowed_memory()
     budgets = [("memory", memory_need(run, evaluators), memory, f"{source} {spell_bytes(memory)}")]
-    used = 0
+    used, history = 0, []
     with suppress(OSError):  # a disk that fails is the peer's to report
         used = sum(
             file.stat().st_size
@@ -187,6 +210,11 @@ def check_room(run: Run, folders: list[Path], evaluators: int) -> list[str]:
         place = next(path for path in places if path.exists())
         free = shutil.disk_usage(place).free
         budgets.append(("disk", disk_need(run, evaluators), used + free, f"{place} has {spell_bytes(free)} free"))
+        most, least = history_bytes(run, evaluators)
+        kept = sum(file.stat().st_size for folder in folders for file in folder.glob("history/*"))
+        fitting = max(least, (kept + free - FREE_BYTES) / len(folders))
+        if fitting < most - least and (reach := _history_reach(run, evaluators, fitting)):
+            history = [f"{budgets[-1][-1]}, so a peer's history keeps only the rows of {reach}"]
     warnings = []
     for what, each, room, supply in budgets:
         need = Need(len(folders) * each.least, len(folders) * each.most, 0)
@@ -196,7 +224,7 @@ def check_room(run: Run, folders: list[Path], evaluators: int) -> list[str]:
             raise InvalidInput(f"{message}. Make room, or use fewer peers here or smaller islands")
         if need.most > room:
             warnings.append(f"{message}, which may run out")
-    return warnings
+    return warnings or history
 
 
 def describe(run: Run, evaluators: int) -> str:
@@ -207,6 +235,10 @@ def describe(run: Run, evaluators: int) -> str:
         f"A peer will need {disk} of disk and {memory} of memory, "
         f"with candidates of {spell_bytes(run.candidate_bytes)} and {evaluators} evaluator{'s' * (evaluators > 1)}."
     ]
+    most, least = history_bytes(run, evaluators)
+    if reach := _history_reach(run, evaluators, most):
+        more = f" That takes {spell_bytes(most - least)} more, if its disk has room." * (most > least)
+        lines.append(f"Its history keeps the rows of {reach}.{more}")
     if disk.outbox > NOTABLE_SHARE * disk.most or memory.outbox > NOTABLE_SHARE * memory.most:
         lines.append(
             f"A long partition can add {spell_bytes(disk.outbox)} of disk and {spell_bytes(memory.outbox)} of memory, "

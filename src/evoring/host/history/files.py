@@ -1,7 +1,9 @@
 """A peer's folder of the history: its own files and its copies of others', within a limit."""
 
 import functools
+import math
 import os
+import shutil
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -16,6 +18,7 @@ from evoring.model.syncing import sync
 
 SEGMENT_BYTES = 2_000_000
 IDLE_S = 15.0  # a copy that has not grown for so long is packed
+FREE_BYTES = 10e9  # that a history leaves on its disk, once it has its least size
 ASIDE_BYTES = 64_000_000
 UNWANTED = 2**62  # the size that a full folder claims of a segment which it would delete at once
 
@@ -23,16 +26,26 @@ UNWANTED = 2**62  # the size that a full folder claims of a segment which it wou
 class Files:
     """Its methods block, and raise OSError."""
 
-    def __init__(self, path: Path, limit_bytes: float) -> None:
+    def __init__(self, path: Path, limit_bytes: float, least_bytes: float = math.inf) -> None:
         self.path = path
         self.segment_bytes = min(SEGMENT_BYTES, limit_bytes / 4)
         self.being_written = ""
         self.unread: dict[str, Path] = {}  # the files whose sizes are not known
         self._is_named = False  # the folder's own name is synced
-        self._room_bytes = limit_bytes - self.segment_bytes
+        self._limit_bytes, self._least_bytes = limit_bytes, least_bytes
+        self._stopped_at = math.inf  # its size when the disk became short of room
         self._aside: dict[str, bytes] = {}  # files that are only in memory
         self._on_disk: dict[str, int] = {}  # the bytes of each segment
         self._loose: dict[str, float] = {}  # the segments that need packing, and when each last grew
+
+    @property
+    def _room_bytes(self) -> float:
+        """It stops growing on a disk that fills. It does not shrink, since whatever has filled that may soon go."""
+        if (used := sum(self._on_disk.values())) >= self._least_bytes - 2 * self.segment_bytes:
+            with suppress(OSError):
+                is_short = shutil.disk_usage(self.path).free < FREE_BYTES
+                self._stopped_at = min(self._stopped_at, used + self.segment_bytes) if is_short else math.inf
+        return min(self._limit_bytes, max(self._least_bytes, self._stopped_at)) - self.segment_bytes
 
     @functools.cached_property
     def sizes(self) -> dict[str, int]:

@@ -7,6 +7,7 @@ A full block wakes the thread, and it stops compressing if it falls behind.
 
 import asyncio
 import concurrent.futures
+import math
 import queue
 import threading
 import time
@@ -42,11 +43,11 @@ HUNG_S = 20.0  # after which a read fails
 
 
 class HistoryLog(History):
-    def __init__(self, folder: Path, limit_bytes: float) -> None:
+    def __init__(self, folder: Path, limit_bytes: float, least_bytes: float = math.inf) -> None:
         self._loop = asyncio.get_running_loop()
         self._backlog = Backlog()
         self._batcher = Batcher(self._backlog)
-        self._files = Files(folder, limit_bytes)
+        self._files = Files(folder, limit_bytes, least_bytes)
         self._writer = Writer(self._files, self._backlog, self._on_full_segment)
         self._tables = Tables(self._files)
         self._listener: Callable[[], None] = lambda: None

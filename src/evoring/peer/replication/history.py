@@ -249,7 +249,7 @@ class HistoryCopies(Keeper[str, int]):
             await ctx.history.discard(name, sizes.pop(name))  # readers say why rows are missing only of members
         if f"{ctx.me}-0{ROTATED}" in sizes and not self._has_told_of_rotation:
             self._has_told_of_rotation = True
-            ctx.log("history_full", disk_mb=ctx.run.history.disk_mb)
+            ctx.log("history_full")
         if is_leaving and self._listed_to_leave is None:
             self._confirmed = {}  # a leaver cannot wait for the audit
         self._listed_to_leave = listed if is_leaving else None
