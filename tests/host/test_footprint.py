@@ -1,16 +1,19 @@
+import re
 from collections import Counter
 from random import Random
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from evoring.host import footprint
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
-from evoring.model.search import ArchiveSettings, IslandSettings, Search, StopRules, configured
+from evoring.model.search import ArchiveSettings, IslandSettings, Reference, Search, StopRules, configured
 from evoring.peer.archive.budget import Budget
 from evoring.peer.membership.config import Config
+from evoring.pitch import PitchProblem
 
 GB = 10**9
 HEAVY = replace(
@@ -107,3 +110,14 @@ def test_the_disk_that_is_advised_holds_the_known_ids_of_a_long_search():
         return footprint.disk_need(replace(HEAVY, stop=StopRules(evaluations=evaluations)), 1).most
 
     assert most(10**9) == most(10**8) > most(10**5) + 150e6  # as measured with 16 million
+
+
+def test_75_wide_peers_keep_three_weeks_of_history_or_say_how_long_they_will(room, monkeypatch, tmp_path):
+    structure = msgspec.json.encode(PitchProblem().random(Random(1))).decode()
+    run = replace(HEAVY, peers=75, candidate_bytes=25_000, reference=Reference(seconds=0.9, structure=structure))
+    assert 75 * footprint.history_bytes(run, 8)[0] > 2 * 1.2e9 * 124  # two copies, at the bytes of a pitch row
+    assert re.search(r"or 2\d days at the trial's speed. That takes 4.4 GB more", footprint.describe(run, 8))
+    assert "history" not in footprint.describe(replace(run, stop=StopRules(evaluations=1_200_000_000)), 8)
+    assert room(1, disk_gb=20, run=run) == footprint.check_room(run, [tmp_path / "peer"], 8) == []
+    room(1, disk_gb=11, run=run)
+    assert re.search(r"has 11 GB free, so .* or 5 days", *footprint.check_room(run, [tmp_path / "peer"], 8))

@@ -1,7 +1,9 @@
 """Descents go as the history rotates, also on a disk that has none of their writers' rows."""
 
 import gzip
+import itertools
 import os
+from types import SimpleNamespace
 
 from evoring.host.history.files import Files
 
@@ -30,3 +32,19 @@ def test_no_pattern_is_compiled_for_a_file_that_is_asked_for_by_name(tmp_path, m
     files.keep(name := "1-5.descent.json", 0, b"{}")
     monkeypatch.setattr("re.compile", None)
     assert files.find(name, 0) == {name: b"{}"} and not files.find("1-6.descent.json", 0)
+
+
+def test_a_history_stops_growing_while_its_disk_is_short_of_room_and_does_not_shrink(tmp_path, monkeypatch):
+    files, times = Files(tmp_path, 1e6, least_bytes=20_000), itertools.count(1)
+    files.segment_bytes = 5_000
+
+    def kept_after(count, free_bytes):
+        monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=free_bytes))
+        for time in itertools.islice(times, count):
+            files.keep(f"0-{time}.jsonl.gz", 0, gzip.compress(os.urandom(4_000)))
+        return len(list(tmp_path.glob("*.gz")))
+
+    assert kept_after(20, free_bytes=1e9) == 3
+    assert kept_after(50, free_bytes=20e9) == 53
+    assert kept_after(50, free_bytes=1e9) == 53
+    assert kept_after(300, free_bytes=20e9) == 247

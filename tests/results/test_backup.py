@@ -13,7 +13,7 @@ from evoring.model.search import Fork
 from evoring.peer.consensus import stored
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
-from evoring.results.backup import writer
+from evoring.results.backup import folder, writer
 from evoring.results.backup.folder import Backup
 from evoring.results.collect import from_seal
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
@@ -52,6 +52,54 @@ def test_a_second_one_mends_a_damaged_pack(tmp_path):
     assert len(found.candidates) == 4 and found.exact_to < 5 and found.notes[0] == f"{pack} is damaged"
     assert list(back_up(run, tmp_path).damaged.values()) == [f"{pack} is damaged"]
     assert read(run, tmp_path)[:2] == (ENTRIES, [])
+
+
+@pytest.fixture
+def large(tmp_path, monkeypatch):
+    """A backup of many packs, which counts as large, and has read back what it wrote."""
+    monkeypatch.setattr(writer, "PACK_BYTES", 100)
+    monkeypatch.setattr(folder, "SCRUB_BYTES", 1)
+    monkeypatch.setattr(folder, "MOST_SCRUB_PARTS", 8)
+    run = hill_ring(tmp_path, [[hill(x) for x in range(40)]])
+    for _ in range(2):
+        back_up(run, tmp_path)
+    return run, sorted((tmp_path / "backup" / "packs").iterdir())
+
+
+def hide_changes(monkeypatch):
+    stat = os.stat
+    monkeypatch.setattr(os, "stat", lambda *given, **named: os.stat_result((*stat(*given, **named)[:9], 0)))
+
+
+def test_a_large_one_checks_at_once_what_was_touched_or_removed(tmp_path, large):
+    run, packs = large
+    for pack in packs[:10]:
+        flip_a_bit(pack)
+    for pack in packs[10:20]:
+        pack.unlink()
+    assert len(back_up(run, tmp_path).damaged) == 20
+    assert not Backup.open(tmp_path / "backup").damaged()
+
+
+def test_a_large_one_finds_all_silent_damage_in_turns(tmp_path, large, monkeypatch):
+    run, packs = large
+    for pack in packs:
+        flip_a_bit(pack)
+    hide_changes(monkeypatch)
+    found = [len(back_up(run, tmp_path).damaged) for _ in range(8)]
+    assert sum(found) == len(packs) > 2 * max(found)
+    assert not Backup.open(tmp_path / "backup").damaged()
+
+
+def test_silent_damage_is_not_written_into_a_new_pack(tmp_path, large, monkeypatch):
+    run, packs = large
+    for pack in packs:
+        flip_a_bit(pack)
+    hide_changes(monkeypatch)
+    monkeypatch.setattr(writer, "LEAST_USED_SHARE", 2)
+    for _ in range(8):
+        back_up(run, tmp_path)
+    assert len(read(run, tmp_path)[0]) == 40
 
 
 def test_one_that_lacks_an_entry_says_so_and_leaves_the_whole_one(tmp_path):

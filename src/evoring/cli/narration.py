@@ -39,7 +39,7 @@ _LINES = {
     "import_lacks": "Warning: no old folder holds {leaders:,} of the old leaders. No rank from {best} down is exact.",
     "imported": "Has imported all that falls to it. Once every peer says so, the old folders may go.",
     "disk_rebuilt": "Warning: the database has been made anew, with what could be saved of it.",
-    "history_full": "The history has filled its {disk_mb:g} MB (`history.disk_mb`), so its oldest rows now make room. "
+    "history_full": "The history has filled its room (`history.disk_mb`), so its oldest rows now make room. "
     "No result is lost by that, and `evoring backup` keeps the rows that it has seen.",
     "stopping": "Finishing up: {reason}.",
     "done": "Done. The run ends when every peer is.",

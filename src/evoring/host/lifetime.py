@@ -28,6 +28,7 @@ from evoring.host.bundles.port import FileBundles
 from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile, Listener
 from evoring.host.folder import CALLS, DATABASE, EVENTS, SPOOL, WRONG_PATH
+from evoring.host.footprint import history_bytes
 from evoring.host.handover import Handovers
 from evoring.host.history.folder import HISTORY
 from evoring.host.history.log import HistoryLog
@@ -52,7 +53,6 @@ from evoring.peer.lifecycle import EVALUATING_SHARE
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Ports
-from evoring.peer.replication.history import COPIES as HISTORY_COPIES
 from evoring.system.background import watch_threads
 from evoring.system.bundles.format import BUNDLES
 from evoring.web import late
@@ -119,7 +119,7 @@ class Lifetime:
             if self._told_to_exit.is_set():
                 return False
             check, pool, culprits = await self._open_evaluators(network, bundles, held)
-            history = HistoryLog(folder.path / HISTORY, HISTORY_COPIES * self._run.history.disk_mb * 1e6)
+            history = HistoryLog(folder.path / HISTORY, *history_bytes(self._run, self._options.evaluators))
             held.callback(history.close)
             seat, unnamed = map(self._seat_at, (network.host, self._setup.endpoint.advertised.host))
             http = Address(*self._setup.http.getsockname()[:2])

@@ -171,8 +171,9 @@ class ArchiveSettings(Section, frozen=True):
     disk_mb: Annotated[float, Meta(ge=LEAST_DISK_MB, le=1e9)] = 200.0
 
 
-class HistorySettings(Section, frozen=True):
-    disk_mb: Annotated[float, Meta(ge=0.01, le=1e9)] = 200.0  # on each peer; beyond it the oldest rows are deleted
+class HistorySettings(Section, frozen=True, omit_defaults=True):
+    # On each peer; beyond it the oldest rows are deleted. By default it follows the peer's evaluators and its disk.
+    disk_mb: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None
 
 
 class MemberSettings(Section, frozen=True, omit_defaults=True):
