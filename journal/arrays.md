@@ -21,6 +21,7 @@ Its price is that the history has no numbers, so `points` and `start_from` refus
 That is why small arrays stay in the structure. They also get an axis for each number, so every operator and model works on them. An axis without both bounds is stretched by `t / (1 - t²)`, which is nearly linear within eight scales of the start, and reaches any value.
 
 Large arrays are stored as float32, and the function gets those very numbers as float64, so a result scores exactly as listed. Bounds are rounded inwards, since float32's 0.1 is above 0.1.
+A recipe says nothing of bounds, so the numbers themselves are checked. At first they were not, and the best of a fork with bounds of ±0.01 was an imported result with a weight of 0.24.
 
 ## Fewer leaders
 

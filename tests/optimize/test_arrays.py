@@ -101,6 +101,15 @@ def test_a_large_result_is_scored_again_by_its_weights_alone(tmp_path):
     assert distance(saved["a"]) + distance(saved["b.0"]) == child.fitness
 
 
+def test_a_large_result_outside_new_bounds_is_not_scored_again():
+    old, rng = FunctionProblem(distance, Array(2000, -1, 1)), Random(1)
+    parent = evaluated(old, old.random(rng))
+    child = evaluated(old, old.breed([parent, parent], rng), [parent])
+    assert FunctionProblem(distance, Array(2000, -2, 2)).rescore(child).fitness == child.fitness
+    with pytest.raises(InvalidInput, match="outside the space's bounds"):
+        FunctionProblem(distance, Array(2000, -0.1, 0.1)).rescore(child)
+
+
 def test_the_function_of_a_large_array_keeps_no_weights_of_its_own():
     problem = FunctionProblem(lambda x: Result(0.0, b"mine"), Array(5000))
     with pytest.raises(InvalidInput, match="large arrays"):

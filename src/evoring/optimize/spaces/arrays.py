@@ -141,6 +141,8 @@ class LargeArrays:
     def holding(self, weights: bytes) -> Iterator[None]:
         if weights and len(weights) != self.size * SINGLE.itemsize:
             raise InvalidInput(f"weights of {len(weights):,} bytes are not the space's {self.size:,} float32 numbers")
+        if weights and self._bounds and self.clipped(np.frombuffer(weights, SINGLE).copy()).tobytes() != weights:
+            raise InvalidInput("its arrays lie outside the space's bounds")  # which a fork has narrowed
         before, self.weights = self.weights, weights
         try:
             yield
