@@ -66,6 +66,15 @@ On 40 rings, simulated from seed 132 on, the greatest age was 13 s. It was 10 s 
 At first the test's link carried each part of a bundle, up to 4 MB, to its end, even if the fetch had yielded. Two rings had 22 and 35 s on that link, and 7 and 10 s once a part was 50 ms of the slow link's time.
 A real link also has bytes in its buffers that cannot be taken back, so this was checked only in the simulator. Datagrams cost nothing on the simulated link, and came to 20 KB/s for four peers in the narrowest case.
 
+### A second reading
+
+A model that had written none of this checked it. That some limit must exist is sound. The sum is an estimate and no proof, and it leaves out the updates of [a distribution](one-distribution.md), which go from one peer to every other.
+
+- On 32 more simulated rings, from seed 77000 on, the greatest age was 13 s.
+- Seven real peers made 100 KB a second each, and `tc` narrowed their link to the limit, 4 Mbit/s. The larger zone was lost 20 or 40 s later, in three runs. The one that looked at islands found them 1 s old, the one that looked at the history lacked its last 6 s, and in the third every leader came back after `recover`.
+- Leaders cross that link only within their finders' island states. So until those are adopted the other zone cannot serve them, `recover` calls some lost, and `under_replicated_s` grows by a second each second. It reached 41 s while the promise held.
+- Two real peers behind one uplink of 4 Mbit/s acknowledged 13 and 18 s of it in two runs, and refused the rest.
+
 ## Cost
 
 With weights of 100 KB or more, a peer in a ring of several zones commits and sends after each batch of results, and a migrant can wait 2.6 s. A further copy or a leader needs a few more round trips to a zone that has been quiet.

@@ -42,3 +42,7 @@ The checker looks at 143 s. The scenario is `tests/proving/sim/regressions/islan
 The first rule looked only at zones. In a ring without them, an owner and another peer of its machine passed for two copies, though they may share a disk. If the holder on a second machine was late, a drained peer went after 2 s, and took the only other copy with it.
 The two must now be on two machines, wherever P1 asks that of entries and a willing holder is on another. A model found this by reading, and `test_nor_do_two_copies_on_one_machine` stages it.
 Without a late holder it did not show: in three simulated drains of one machine of three, with weights of 20 MB, no state was ever on one machine alone.
+
+## Tried by another model
+
+Three of seven real peers in two zones, with weights of 3 MB, left by notice or by a drain, and the disk of a fourth was wiped as they exited. In two of the three runs that peer had been killed just before. Each time it recovered a state under 1 s old, and every entry could be read.

@@ -60,6 +60,8 @@ So an entry outlasts a power cut two syncs after its last byte, like one with sm
 On three real peers, a wiped one took 950 entries of 270 KB while each sync slept 6 s. From a file's last byte until it counted took 9.7 s in the median and 12.1 s at most (one run, in memory). Files that a kill left as `.syncing` were settled by the next start.
 The cost is one more commit of a few hundred bytes for each repaired entry, which shares its sync, and a second thread for each file that has syncs of its own.
 
+A model that had written none of this killed a wiped peer three times while it repaired 700 such entries, with syncs of 2 s. Each time it cut short or zeroed two thirds of the 78 to 134 `.syncing` files. That disk alone then gave every entry's right weights (one run).
+
 ## What is left
 
 A checkpoint of the database still delays the next commit by three syncs, for small weights as for large. A slow disk makes one for each 200 MB or more of its log.

@@ -38,6 +38,8 @@ Here the score is not a function of the structure at all, and a plain pool of pr
 
 The tests are in `tests/host/test_like_separate_programs.py`.
 
+A model that had written none of this checked both tables, and found that they hold. The premise on uses is the weaker one, since a sandbox can forbid undeclared reads without root. But that only enforces the same declaration, and reaches no server.
+
 ## Where the argument failed
 
 **A noisy scratch file outside the project.** A plain pool gets it wrong too, but `minimize` already got it right on one machine, by claiming each file that Python writes. So it was no limit of design. Runs of a search file now do the same for files outside their working folder and their `outputs`, under a lock of their own.

@@ -44,3 +44,5 @@ A suspected pair is named but stays apart if the options name both or an earlier
 **Tried and failed.** At first, of each pair the one whose changes were less like those of the other logs was left out. A model that tested the fix lost right logs to that. Five runs of a linear simulator at five amplitudes are each other in other units, so four went, the search was refused, and a release's run on them did not resume. A real flight of 8,547 rows went for a thinned excerpt of 300, and another for its copy with rescaled inputs.
 
 **What cannot be known.** A copy of a flight that the options name now goes into the same split. A part of a flight that was changed in an unknown way, and has no clock, shares no number with its original. Each test that we add undoes one kind of change, and there are always more kinds: a median, a truncation, added noise, or two of them in a row. Any test that joined the two would rest on resemblance alone, and two real flights of one circuit resemble each other too. Indeed the same two files can be either: a simulator that is run twice with fresh sensor noise writes just what a script writes that adds noise to a copy. The guarantees therefore ask for distinct flights, or for named splits.
+
+A model that had not written this argument checked it. It holds: one pair of files has two possible histories, and joining every pair that might be one flight leaves nothing to hold out.
