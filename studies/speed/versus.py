@@ -22,6 +22,7 @@ from evoring.proving.drill.layout import Layout
 from evoring.proving.drill.plan import Plan
 from evoring.proving.drill.variant import Variant
 from evoring.proving.scenario import SHIPPED, load
+from studies.speed import crashes
 from studies.speed.cores import Steal
 
 BARE_S = 6.0
@@ -44,10 +45,12 @@ def main(
     rounds: int = 3,
     seed: int = 0,
     ray_options: str = "",
+    account: bool = False,
 ) -> None:
     """Each round has a seed of its own, counted from `seed`. Waste is net of what the host stole.
 
     `evaluators` are those of each peer, in a scenario that names none. Ray has an actor for each core.
+    `account` also prints where each drill's lost time went.
     """
     cores = peers * evaluators
     chosen = Variant(peers=cores).of(load(scenario))
@@ -65,7 +68,8 @@ def main(
             if contender == "ray":
                 found = _on_ray(scenario, [*options, f"--peers={cores}", f"--seed={turn}", *ray_options.split()])
             else:
-                found = _drill(contender, scenario, evaluators, [*options, f"--peers={peers}", f"--seed={turn}"])
+                chosen_options = [*options, f"--peers={peers}", f"--seed={turn}"]
+                found = _drill(contender, scenario, evaluators, chosen_options, account)
             stolen = steal.share(found.begin, found.end)
             waste = 100 * (bare_share - found.goodput / (1 - stolen))
             print(f"{contender}: waste {waste:.2f}, goodput {found.goodput:.2%}, stolen {stolen:.2%}, {found.remarks}")
@@ -79,7 +83,7 @@ def _on_ray(scenario: str, options: list[str]) -> Outcome:
     return Outcome(found["kept"], found["begin"], found["end"], remarks)
 
 
-def _drill(evoring: str, scenario: str, evaluators: int, options: list[str]) -> Outcome:
+def _drill(evoring: str, scenario: str, evaluators: int, options: list[str], account: bool) -> Outcome:
     """It reads only what every release writes alike."""
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder, f"{scenario}.toml")
@@ -88,6 +92,8 @@ def _drill(evoring: str, scenario: str, evaluators: int, options: list[str]) -> 
         command = [evoring, "drill", str(file), "--cost=burnt", "--pin", "--json", f"--logs={folder}", *options]
         found = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
         log = "".join(path.read_text() for path in Path(folder).rglob("drill-*.jsonl"))
+        if account:
+            crashes.main(Path(folder))
     measures, end = found["measures"], float(re.findall(r'"mark",([\d.]+),"measure_until"', log)[0])
     breached = [each["name"] for each in found["report"]["verdicts"] if each["breaches"]]
     remarks = f"{1000 * measures['resources']['cpu_per_evaluation_s']:.2f} ms, {measures['crashes']} down, "

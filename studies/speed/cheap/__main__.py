@@ -44,6 +44,7 @@ CASES = {
     "metrics": Case(metrics=8),
     "1ms": Case(cost_s=0.001),
     "uneven": Case(cost_s=0.002, spread=1.5),
+    "50ms": Case(cost_s=0.05, spread=0.3),
     "64": Case(64, 0.005, slept=True),
     "192": Case(192, 0.005, slept=True),
     "192-50ms": Case(192, 0.05, slept=True),
@@ -68,7 +69,8 @@ def start(case: Case, python: str, folder: Path, options: argparse.Namespace, st
     lines += ["[islands]", "population = 200", "founders = 200", *options.islands, "[archive]", "size = 100"]
     (folder / "search.toml").write_text("\n".join(lines))
     *wide, second, third = sorted(os.sched_getaffinity(0))
-    environment, output = os.environ | {"PYTHONPATH": str(Path(__file__).parent)}, folder / "output"
+    path = os.pathsep.join([str(Path(__file__).parent), *map(os.path.abspath, options.path)])
+    environment, output = os.environ | {"PYTHONPATH": path}, folder / "output"
 
     def evoring(cores: list[int], words: str) -> subprocess.Popen[bytes]:
         command = ["taskset", "-c", ",".join(map(str, cores)), python, "-m", "evoring", *words.split()]
@@ -172,6 +174,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--peers", type=int, help="for `launch`, in place of its own choice")
     parser.add_argument("--islands", nargs="+", default=[], help="further settings there, such as wide=false")
+    parser.add_argument("--path", nargs="+", default=[], help="for the peers, as of a sitecustomize that samples them")
     parser.add_argument("--port", type=int, default=11000)
     options = parser.parse_args()
     for name in options.cases * options.rounds:
