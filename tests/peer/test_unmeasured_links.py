@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from evoring.peer.archive.link import Padding, Prepare
 from evoring.peer.rpc.calls import Rpc
+from evoring.proving.faults import Kill
 from evoring.proving.sim.network import Socket
 from tests.peer.fixtures.census import ask
 from tests.peer.fixtures.configure import follow
@@ -89,3 +90,34 @@ def test_peers_that_all_measure_at_once_are_called_together_only_a_few_times(mon
     prepared = []
     assert all(follow(calm(20, ISLANDS, workload=QUICK, warm_up=0, duration_s=10), script, Inheriting())[1])
     assert 20 <= sum(prepared) <= 4 * 20
+
+
+def test_peers_with_much_to_spare_send_no_padding_for_one_that_has_restarted(monkeypatch):
+    def note(rpc, peer, request, *rest, call=Rpc.call, **more):
+        senders.update([rpc] * isinstance(request, Padding))
+        return call(rpc, peer, request, *rest, **more)
+
+    async def is_admitted(api):
+        while (answer := api.node.writer.link.sends_in_time(10_000_000)) is None:
+            await asyncio.sleep(0.1)
+        return answer
+
+    async def script(stage, machines):
+        await asyncio.sleep(4)
+        assert all(await asyncio.gather(*(ask(stage, machine, is_admitted) for machine in machines)))
+        await asyncio.sleep(2)
+        monkeypatch.setattr(Rpc, "call", note)
+        await asyncio.sleep(8)
+        return await ask(stage, machines[5], is_admitted)
+
+    senders, restart = set(), Kill(at_s=8, for_s=1, victims=(5,))
+    scenario = calm(8, ISLANDS, workload=QUICK, warm_up=0, duration_s=20, faults=(restart,))
+    assert follow(scenario, script, Inheriting())[1]
+    assert len(senders) == 1
+
+
+def test_peers_that_each_need_little_of_an_uplink_do_not_together_count_on_more_than_it(monkeypatch):
+    """Each needs a tenth."""
+    share_one_uplink(monkeypatch)
+    answers = answers_in_turn(calm(16, ISLANDS, workload=QUICK, warm_up=0, duration_s=120), 4, 10_000_000)
+    assert 5 <= sum(answers) <= 12, answers

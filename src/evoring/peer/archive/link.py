@@ -8,12 +8,16 @@ A link that has not been measured is too slow for anything.
 Peers behind one uplink may have to repair at the same time. Any of a zone may share one, so they all take the last
 step together, each for what it has admitted, and each goes by the speed that it got. The zone's first peer calls them
 together, once for all who ask meanwhile. So a round takes a few messages a peer, and it renews the trust of all.
+Every restart asks for one. So most rounds are *partial*: a peer sits them out if it counts on only a small part of
+the speed that it got in the last whole round. Together such peers need only that part of any uplink.
 """
 
 import asyncio
 import itertools
 import math
 from collections import Counter
+
+from msgspec.structs import replace
 
 from evoring.peer.context import Context
 from evoring.peer.ports import SHORT_PAYLOAD_BYTES
@@ -29,6 +33,7 @@ MOST_AT_ONCE = 64  # messages, so that a distant link is in use while the answer
 TRUSTED_S = 300.0
 AGAIN_S = (3.0, 24.0)  # after one measurement that was too low, and after many
 CROWDED_REST_S = 120.0
+SMALL_PART = 1 / 8
 FIRST_STEP_BYTES = 16_000
 ROUND_TRIP_S = 0.3
 
@@ -44,6 +49,7 @@ class Prepare(Request[bool], frozen=True):
     traffic = "repair"
     needed: float  # by the sender, in bytes a second
     is_repeat: bool = False
+    is_partial: bool = False
 
 
 class Convene(Prepare, frozen=True):
@@ -55,6 +61,7 @@ class Begin(Request[bool], frozen=True):
 
     traffic = "repair"
     needed: float
+    is_partial: bool = False
 
 
 class Link:
@@ -70,6 +77,9 @@ class Link:
         self._convening: asyncio.Task[None] | None = None
         self._counted_on = 0.0  # bytes a second, for the most that it has admitted lately
         self._counted_at = -math.inf
+        self._whole_until, self._whole_bytes = -math.inf, 0  # the last whole round that it convened serves for these
+        self._is_in_a_whole_round = False
+        self._sits_out_up_to = 0.0  # of what it counts on
         self._crowded_due = now() + CROWDED_REST_S  # when it measures for leaders even on a full core
         ctx.rpc.serve(Padding, lambda *_: True)
         ctx.rpc.serve(Prepare, self._on_prepare)
@@ -113,15 +123,14 @@ class Link:
         if (most := await self._work_up_to(needed)) < math.inf:
             self._bytes_per_s = min(self._bytes_per_s, most)  # what was measured for less still holds, up to that
             return self._end(needed, is_enough=False)
-        if (zone := self._sharing()) and not await self._has_done(min(zone), Convene, needed):
+        if (zone := self._sharing()) and not await self._has_done(min(zone), Convene(needed)):
             await self._convene(needed)
         return await self._take_the_last_step(needed)
 
-    async def _has_done(self, peer: int, kind: type[Prepare], needed: float) -> bool:
+    async def _has_done(self, peer: int, request: Prepare) -> bool:
         """False if it falls silent."""
-        request = kind(needed)
         while is_busy := await self._ctx.rpc.call(peer, request, ROUND_TRIP_S, tries=2):
-            request = kind(needed, is_repeat=True)
+            request = replace(request, is_repeat=True)
         return is_busy is not None
 
     async def _on_convene(self, request: Convene, sender: int) -> bool:
@@ -130,27 +139,36 @@ class Link:
         return bool(self._convening and (await asyncio.wait([self._convening], timeout=ROUND_TRIP_S / 2))[1])
 
     async def _convene(self, needed: float) -> None:
-        asked = {peer: self._ctx.spawn(self._has_done(peer, Prepare, needed)) for peer in self._sharing()}
+        if not (is_partial := now() < self._whole_until and _probe_bytes(needed) <= 2 * self._whole_bytes):
+            self._whole_until, self._whole_bytes = now() + TRUSTED_S / 2, _probe_bytes(needed)
+        prepare, begin = Prepare(needed, is_partial=is_partial), Begin(needed, is_partial)
+        asked = {peer: self._ctx.spawn(self._has_done(peer, prepare)) for peer in self._sharing()}
         ready = [peer for peer, answer in asked.items() if await answer]
-        await asyncio.gather(*(self._ctx.rpc.call(peer, Begin(needed), ROUND_TRIP_S, tries=2) for peer in ready))
+        await asyncio.gather(*(self._ctx.rpc.call(peer, begin, ROUND_TRIP_S, tries=2) for peer in ready))
 
     async def _on_prepare(self, request: Prepare, sender: int) -> bool:
         part, is_busy = self._part_in(request.needed), self._preparing and not self._preparing.done()
         is_trusted = now() - self._measured_at < TRUSTED_S and _probe_bytes(part) <= self._probe_bytes
         adds_nothing = (is_trusted or self._ctx.health.is_crowded) and not self._counted_on
+        adds_nothing |= self._sits_out(request.is_partial)
         if not (request.is_repeat or self._measuring or is_busy or adds_nothing or _is_dwarfed(part, request.needed)):
             self._preparing = self._ctx.spawn(self._work_up_to(part))
         return bool(self._preparing and (await asyncio.wait([self._preparing], timeout=ROUND_TRIP_S / 2))[1])
 
     def _on_begin(self, request: Begin, sender: int) -> bool:
+        self._is_in_a_whole_round = not request.is_partial
+        self._sits_out_up_to *= request.is_partial
         if _is_dwarfed(self._part_in(request.needed), request.needed):
-            if self._counted_on and not self._measuring:
+            if self._counted_on and not (self._measuring or self._sits_out(request.is_partial)):
                 self._ctx.spawn(self._speed_of(round(self._counted_on * _span_s(request.needed)), SEND_S))
         elif self._preparing and self._preparing.done():
             if self._preparing.result() == math.inf and not self._measuring:
                 self._measuring = self._ctx.spawn(self._take_the_last_step(self._part_in(request.needed)))
             self._preparing = None
         return True
+
+    def _sits_out(self, is_partial: bool) -> bool:
+        return is_partial and 0 < self._counted_on <= min(self._sits_out_up_to, SMALL_PART * self._bytes_per_s)
 
     def _part_in(self, needed: float) -> float:
         """One that holds little joins in all the same, or each in turn would soon have all the others send again."""
@@ -171,7 +189,11 @@ class Link:
 
     async def _take_the_last_step(self, needed: float) -> None:
         size_bytes = _probe_bytes(needed)
-        self._bytes_per_s = await self._speed_of(size_bytes, self._in_time_s(size_bytes, needed))
+        is_whole, self._is_in_a_whole_round = self._is_in_a_whole_round or not self._sharing(), False
+        bytes_per_s = await self._speed_of(size_bytes, self._in_time_s(size_bytes, needed))
+        self._bytes_per_s = bytes_per_s if is_whole else bytes_per_s * (1 - SMALL_PART)
+        if is_whole:  # small probes may not have overlapped, so they vouch for no more than their size
+            self._sits_out_up_to = min(SMALL_PART * bytes_per_s, 2 * size_bytes / PROBE_S)
         self._probe_bytes, self._measured_at = size_bytes, now()
         self._end(needed, self._bytes_per_s >= needed)
 
