@@ -71,6 +71,8 @@ def run_peer(
         from evoring.host.footprint import check_room
         from evoring.host.lifetime import Lifetime
 
+        gc.freeze()
+        gc.enable()
         for warning in check_room(run, [options.data], options.evaluators):
             if listener:
                 listener("short_of_room", {"message": warning})
