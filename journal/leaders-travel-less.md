@@ -1,0 +1,1 @@
+# Leaders in a search that gains
