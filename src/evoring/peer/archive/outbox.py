@@ -34,6 +34,8 @@ from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import AutoResetEvent, now
 
 OVERDUE_S = 1.5
+FLOOR_LAG_S = 2.5  # a round of writes, a poll and a heartbeat
+SPARE = 8  # leaders, by which chance may put a peer over a small share
 OUTDONE_BY = 2  # leaderboards. A floor that keeps up is higher than that
 _LAST_ID = b"\xff" * 16
 
@@ -55,6 +57,7 @@ class Outbox:
         self.expected: dict[bytes, tuple[Rank, float]] = {}  # held for a sync, and since when
         self.unrepeated: dict[bytes, Unrepeated] = {}  # by id
         self.to_import: Callable[[], Iterable[Rank]] = tuple  # an old run's leaders, which may yet come or be lost
+        self.peers_are_alike: Callable[[], bool] = bool  # they breed from the same parents
         self.grace_used_s: Callable[[], float] = float  # by those; see `search/records.py`
         self.highest_score = -math.inf  # of all that were posted
         self.restoring_since = math.inf  # until that has ended, the saved outbox may have any result
@@ -152,19 +155,34 @@ class Outbox:
         urgent = self.submitted.union(each.id for each in worthy if self.is_above_the_best(each))
         return [each for each in worthy if each.id in urgent or not holds_back(self._posted_at[each.id])]
 
+    @property
+    def exceeds_its_share(self) -> bool:
+        """Of the leaders, in a search that outruns the floor on every peer."""
+        is_alike = self._floor > -math.inf and self.peers_are_alike()
+        return is_alike and len(self.records) + len(self.delivered) > self._share
+
+    @property
+    def _share(self) -> int:
+        ctx = self._ctx
+        return SPARE + 2 * budget_of(ctx).leaders * ctx.place.capacity // ctx.members.placement.all_capacity
+
     def _worth_sending(self) -> Collection[Record]:
         """Until there is a floor every result is a leader, and sending all would swamp a large ring at its start.
 
         So a peer sends only twice its share of the leaders, best first, and more as the index takes those in.
         Submits and elites do not wait, since no floor would spare their copies.
+        So it is while all peers climb from the same parents. What the floor has not passed after a while then goes too.
         """
-        share = 2 + 2 * budget_of(self._ctx).leaders // self._ctx.members.size
-        if self._floor > -math.inf:
+        if (has_a_floor := self._floor > -math.inf) and not self.exceeds_its_share:
             return self.records.values()
+        share = self._share if has_a_floor else 2 + 2 * budget_of(self._ctx).leaders // self._ctx.members.size
         unindexed = (rank for rank in self._ranks(self.saved()) if not self._index.has(rank))
         best = heapq.nlargest(share, unindexed)
         least = best[-1] if len(best) == share else LOWEST
         due = self.submitted | (self._wanted.keys() - self._beaten)
+        if has_a_floor:
+            old = now() - FLOOR_LAG_S
+            due |= {id for id, since in self._posted_at.items() if since < old}
         return [each for id, each in self.records.items() if id in due or self.rank(each) >= least]
 
     def rank(self, record: Record) -> Rank:
@@ -181,6 +199,8 @@ class Outbox:
         """A result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
         if waited_s and not is_direct:
             self.delayed_since = min(self.delayed_since, now() - waited_s)
+        if self.is_above_the_best(record) and self.exceeds_its_share:
+            self.delayed_since = -math.inf
         if record.violation:
             assert not submitted
             return

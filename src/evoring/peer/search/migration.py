@@ -19,7 +19,6 @@ from collections.abc import Callable
 from evoring.model.record import Record
 from evoring.peer.archive.budget import charge
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.quota import ROUND_S, Quota
 from evoring.peer.archive.store import ArchiveStore, label_of
 from evoring.peer.archive.writes import Kept, Writer
 from evoring.peer.context import Context
@@ -85,7 +84,6 @@ class Migration:
         self._index = index
         self._cores = cores
         self._window = Window()
-        self._quota = Quota(ctx, state.outbox, archive)
         self._better = BetterResults(ctx, state.islands, archive, writer, index)
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
         self._unsent: deque[Record] = deque()
@@ -130,7 +128,7 @@ class Migration:
         outbox = self._outbox
         self._ctx.spawn(self._better.run())
         while True:
-            if now() - min(self._sorted_at, outbox.delayed_since) >= (every_s := self._sort_every_s()):
+            if now() - min(self._sorted_at, outbox.delayed_since) >= self._sort_every_s():
                 self._sort()
             while self._unsent and self._writer.has_enough_peers():
                 record = self._unsent.popleft()
@@ -142,8 +140,7 @@ class Migration:
                     others = self._take_others_for(record)
                     self._window.enter(record.id, sum([each.size for each in others], record.size))
                     self._ctx.spawn(self._deliver(record, others))
-            wait_s = self._sorted_at + ROUND_S - now() + 0.001 if every_s == ROUND_S else self._ctx.tick_in(RETRY_S)
-            await outbox.posted.wait(min(wait_s, self._delayed_due_in_s()) if outbox else 3600)
+            await outbox.posted.wait(min(self._ctx.tick_in(RETRY_S), self._delayed_due_in_s()) if outbox else 3600)
 
     def _delayed_due_in_s(self) -> float:
         """A record has spent a round of the hub on its repeat, and would be overdue after a whole one here (P8)."""
@@ -152,9 +149,7 @@ class Migration:
     def _sort_every_s(self) -> float:
         """Only what was there at a sort is sent."""
         outbox = self._outbox
-        if self._quota.passed_over or self._quota.estimate() > -math.inf:
-            return ROUND_S
-        if outbox.bar() > outbox.floor_score > -math.inf:
+        if outbox.bar() > outbox.floor_score > -math.inf or outbox.exceeds_its_share:
             return OUTRUN_S
         return 0.0 if len(outbox) + len(outbox.delivered) <= SORTED_AT_ONCE else RETRY_S / 2
 
@@ -181,7 +176,6 @@ class Migration:
             self.on_delivered()
         unsent = [record for record in outbox.to_send() if record.id not in self._window] if outbox else []
         unsent = [record for record in unsent if record.id not in self._sharing and record.id not in self._resting]
-        unsent = self._quota.choose(unsent)
         unsent.sort(key=lambda record: (record.id in outbox.submitted, outbox.rank(record)), reverse=True)
         unsent.sort(key=lambda record: record.id in outbox.unacknowledged)  # these may be refused for weeks
         self._unsent, self._sorted_at, outbox.delayed_since = deque(unsent), now(), math.inf
@@ -249,7 +243,10 @@ class Migration:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
     def _on_owned(self, record: Record) -> None:
-        """The wide island spreads gains sooner, and a migrant that is soon outdone would only be copied three times."""
+        """The wide island spreads gains sooner, and a migrant that is soon outdone would only be copied three times.
+
+        See journal/leaders-travel-less.md.
+        """
         islands, is_a_leader = self._state.islands, self._outbox.rank(record)[0] > self._outbox.floor_score
         if self._group:
             return
