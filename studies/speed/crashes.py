@@ -4,7 +4,6 @@ python -m studies.speed.crashes LOGS
 """
 
 import gc
-from collections import Counter
 from pathlib import Path
 
 import cyclopts
@@ -23,8 +22,8 @@ def main(logs: Path) -> None:
     window = Window(facts.mark("measure_from"), facts.mark("measure_until"))
     all_s, shares = evaluator_s(facts, window), goodput(facts, window)
     seconds = [Window(window.begin + at, window.begin + at + 1) for at in range(int(window.end - window.begin))]
-    lost_s, up_s = Counter[Window](), Counter[Window]()
-    parts_s = Counter({"launches": 0.0, "settling": 0.0})
+    lost_s, up_s = dict.fromkeys(seconds, 0.0), dict.fromkeys(seconds, 0.0)
+    parts_s = {"launches": 0.0, "settling": 0.0}
     for process in facts.machines.processes:
         slots, settled = facts.setup.slots_of(process.peer), process.begin
         made = [each for each in process.evaluations if each.end > window.begin]
@@ -36,7 +35,8 @@ def main(logs: Path) -> None:
         if window.begin < process.begin < window.end:
             first = min((each.begin for each in made), default=window.end)
             settled, launch_s = first + SETTLES_S, idle_s(process.begin, first)
-            parts_s.update(launches=launch_s, settling=idle_s(first, settled))
+            parts_s["launches"] += launch_s
+            parts_s["settling"] += idle_s(first, settled)
             when = f"at {process.begin - window.begin:.1f} s, {process.launch.disk}"
             print(f"{when}: {launch_s:.2f} s until it evaluated, and {idle_s(first, settled):.2f} while it settled")
         for second in seconds:

@@ -50,7 +50,7 @@ class Drifting:
     def evaluate(self, structure: Any, parents: Sequence[Any]) -> Result:
         log, key = self._log, hash((structure["age"], structure["name"]))
         draw = (zlib.crc32(key.to_bytes(8, signed=True)) + 0.5) / 2**32
-        if self._cost_s:
+        if self._cost_s and parents:  # so that the islands are soon full
             log[WORK_NS] += self._work(key)
         log[KEYS + log[COUNT]] = key
         log[COUNT] += 1
