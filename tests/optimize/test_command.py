@@ -171,6 +171,12 @@ def test_a_mistake_is_refused_before_the_search(options, reason):
     assert not Path("runs").exists()
 
 
+def test_a_script_from_windows_is_named():
+    write(run="#!/bin/sh\r\necho 1\r\n")
+    with pytest.raises(EvoringError, match="The script run has Windows line endings"):
+        Command("./run", "case")({})
+
+
 def test_the_last_failed_folders_are_kept_and_those_of_a_power_cut_are_removed(tmp_path):
     command = Command("echo {x} > solver.log; echo $TMPDIR; exit 3")
     for x in range(8):

@@ -73,7 +73,7 @@ class Program:
                 _run(*self._marks.command(self._command, values), folder)
                 return self._figures.read(work, folder / "stdout")
             except Unreadable as reason:
-                log = "".join(_last_words(folder, began_ns))
+                log = "".join((*_last_words(folder, began_ns), *self._template.doubts()))
                 raise ProgramFailed(str(reason), log + folders.keep(folder)) from None
 
 

@@ -18,6 +18,7 @@ from evoring.optimize.commands.placeholders import Placeholders, Values
 
 HELD_BYTES = 1_000_000  # where a snapshot protects a larger file, that is copied from the disk
 _HEAD_BYTES = 8192  # a file with a zero among these is no text
+_FROM_WINDOWS = re.compile(rb"\xef\xbb\xbf#!|#!.*\r\n")
 _PYTHON = re.compile(rb"#!.*python")
 
 
@@ -80,13 +81,19 @@ class Template:
                 'parameters, as in `fill = ["case.deck"]`'
             )
         is_executable = bool(facts.st_mode & 0o100)
-        is_a_script = content.startswith(b"#!") or name.endswith((".sh", ".bash", ".py"))
+        is_a_script = content.startswith((b"#!", b"\xef\xbb\xbf#!")) or name.endswith((".sh", ".bash", ".py"))
         held = content if found or is_small else None
         return _File(path, is_executable, held, tuple(found), f"the script {name}" * is_a_script)
 
     def placeholders(self) -> Iterator[tuple[str, str]]:
         """Each with the code that it stands in, if any."""
         return ((each, file.code) for file in self._files.values() for each in file.placeholders)
+
+    def doubts(self) -> Iterator[str]:
+        """What may be why a command has failed."""
+        for name, file in self._files.items():
+            if _FROM_WINDOWS.match(file.content or b""):
+                yield f"The script {name} has Windows line endings or a BOM, with which Linux cannot start it.\n"
 
     def copy(self, folder: Path, values: Values) -> None:
         for name in self._folders:
