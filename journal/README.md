@@ -22,6 +22,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Shared syncs](shared-syncs.md) | A bundle's syncs run side by side; beyond 256 bundles, one sync of the file system |
 | | [One scheduler for each link](one-scheduler.md) | A design, not built: grants to pull, by deadline, at both ends |
 | | [Slow machines](slow-machines.md) | A peer that is far slower than the rest says so, and comes last for every job |
+| | [Goodput in `status`](goodput-in-status.md) | Each row carries its peer's sums, scaled to what a restart restored |
+| | [Stuck and slow peers](stuck-and-slow-peers.md) | Judged by the jobs that have ended, and by how many there were |
 | | [Where the time goes on 600 cores](where-the-time-goes.md) | The main job on real machines, phase by phase, against its limit |
 | | [Measuring links together](measuring-links-together.md) | From the first byte, and all at once |
 | | [How far the link between zones may slow](a-link-that-slows.md) | What can wait commits few bytes, and the limit is counted from what is left |

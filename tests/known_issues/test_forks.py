@@ -1,33 +1,12 @@
-"""Forks that wait without saying so, or for folders that they could do without."""
-
-import asyncio
+"""Forks that wait for folders that they could do without."""
 
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
-from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
-from evoring.peer import status
-from evoring.proving.scenario import ForkSettings
 from evoring.results import gathered
-from evoring.results.fork.importer import _Importer
 from evoring.results.fork.source import _OldRun
 from tests.known_issues.verdict import demand, known
-from tests.peer.watched import calm, watch
 from tests.ring.fixtures.late_gathering import HERE
 from tests.ring.harness import evoring, until, write_search
-
-
-@known("nothing tells a read that hangs from that of a large folder")
-def test_status_tells_of_an_import_that_has_hung_for_ten_minutes(monkeypatch):
-    async def hang(importer, part):
-        await asyncio.sleep(600)
-        shown.append([each.kind for each in status.of_ring(importer._intake._node, None, best_refused=False).obstacles])
-        await work(importer, part)
-
-    work, shown = _Importer._await_the_samples, []
-    monkeypatch.setattr(_Importer, "_await_the_samples", hang)
-    search = IslandSettings(count=1, population=3), ArchiveSettings(size=3), StopRules(evaluations=20)
-    watch(calm(1, *search, warm_up=0, duration_s=620, fork=ForkSettings(peers=1, fitness="same")))
-    demand(shown[0] != ["importing"], shown)
 
 
 @known("only `run --from` chooses the gathered result")

@@ -9,6 +9,9 @@ import pytest
 from evoring.model.causes import cause_of, combined, gathered
 from evoring.model.views import Cause, Failure
 from evoring.model.vitals import Build, Gauge, Vitals, outliers
+from evoring.peer.orders import Evaluated
+from evoring.peer.termination.silences import Silences
+from evoring.peer.timesheet import Timesheet
 
 
 def watch(peers, evaluate, steps, every=10):
@@ -112,3 +115,75 @@ def test_a_line_that_raises_with_plain_names_is_one_cause():
 def test_a_slow_peer_is_named_though_its_many_evaluators_have_made_the_most():
     usual, wide = Vitals(cost_ms=200, costly_ms=250, seen=500), Vitals(cost_ms=1200, seen=1500, evaluators=8)
     assert [(each.kind, each.peers) for each in outliers({0: usual, 1: wide, 2: usual}, [])] == [("slow", [1])]
+
+
+@pytest.mark.parametrize("cost_s", [0.02, 0.2, 0.5])
+@pytest.mark.parametrize("spread", [0.0, 0.15])
+def test_a_machine_that_becomes_ten_times_slower_is_named_with_its_new_time_within_12_s(cost_s, spread):
+    rng, gauges = random.Random(0), [Gauge() for _ in range(3)]
+    for peer, gauge in enumerate(gauges):
+        for _ in range(300 + round(12 / cost_s) * bool(peer)):
+            gauge.note(False, cost_s * rng.lognormvariate(0, spread))
+    spent_s = 0
+    while (spent_s := spent_s + (slow_s := 10 * cost_s * rng.lognormvariate(0, spread))) < 12:
+        gauges[0].note(False, slow_s)
+    vitals = {peer: gauge.read(Build()) for peer, gauge in enumerate(gauges)}
+    assert [(each.kind, each.peers) for each in outliers(vitals, [])] == [("slow", [0])]
+    assert vitals[0].cost_ms == pytest.approx(10_000 * cost_s, rel=0.25)
+
+
+UNEVEN = {
+    "lognormal": lambda rng: rng.lognormvariate(0, 1.5),
+    "exponential": lambda rng: rng.expovariate(0.2),
+    "one in ten takes a minute": lambda rng: 60 if rng.random() < 0.1 else 0.2,
+    "hours": lambda rng: rng.uniform(1800, 14400),
+}
+
+
+def timeline(costs, until_s, slots=1, tick_s=2.0):
+    """The alarms at each tick, by time. `costs(peer, began)` gives the length of an evaluation."""
+    peers = range(4)
+    gauges, sheets = [Gauge(slots) for _ in peers], [Timesheet(slots, 0.0) for _ in peers]
+    silences = [Silences() for _ in peers]
+    running, made, looks = [[(0.0, costs(peer, 0.0)) for _ in range(slots)] for peer in peers], [0] * 4, {}
+    for time in itertools.takewhile(until_s.__ge__, itertools.count(tick_s, tick_s)):
+        vitals = {}
+        for peer, jobs in enumerate(running):
+            for slot in range(slots):
+                while (end := sum(jobs[slot])) <= time:
+                    gauges[peer].note(False, jobs[slot][1])
+                    sheets[peer].note(Evaluated(0, [0.0], [jobs[slot][0]], [jobs[slot][1]], {}, {}))
+                    jobs[slot], made[peer] = (end, costs(peer, end)), made[peer] + 1
+            ages_s = [time - began for began, _ in jobs]
+            silences[peer].note(time, sheets[peer].read(time, ages_s, ages_s), made[peer])
+            vitals[peer] = silences[peer].added_to(gauges[peer].read(Build()))
+        looks[time] = [(each.kind, each.peers) for each in outliers(vitals, [])]
+    return looks
+
+
+@pytest.mark.parametrize("slots", [1, 8])
+@pytest.mark.parametrize("shape", UNEVEN)
+def test_uneven_or_very_long_evaluations_are_not_stuck(shape, slots):
+    scale = 300.0 if shape == "hours" else 1.0
+    for rng in map(random.Random, range(5)):
+        looks = timeline(lambda *_, rng=rng: UNEVEN[shape](rng), 1200 * scale, slots, 2 * scale)
+        assert "stuck" not in {kind for look in looks.values() for kind, _ in look}
+
+
+@pytest.mark.parametrize("slots", [1, 4])
+def test_blocked_peers_are_named_within_10_s_each_time(slots):
+    blocks = {(60, 180): [1], (200, 320): [2], (400, 520): [0, 1, 2, 3]}
+
+    def costs(peer, began):
+        return max([0.3, *(end - began for (start, end), ids in blocks.items() if start <= began and peer in ids)])
+
+    looks = timeline(costs, 600.0, slots)
+    for (start, end), ids in blocks.items():
+        assert looks[start] == looks[end + 10] == []
+        assert looks[start + 10] == looks[end - 2] == [("stuck", ids)]
+
+
+def test_a_slowdown_that_all_peers_share_blames_none():
+    rng = random.Random(0)
+    looks = timeline(lambda peer, began: rng.uniform(0.15, 0.25) * (10 if began > 100 + peer else 1), 300.0)
+    assert changes(looks.values()) == [[]]

@@ -32,6 +32,7 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Winner": _winner(status),
         "Best": _best(status),
         "Search": _search(status),
+        "Gains": _gains(status),
         "Peers": _peers(status),
         "Members": _members(status),
         "Zones": _zones(status),
@@ -228,6 +229,13 @@ def _search(status: Status) -> str:
     improved = f"the best improved {duration(since_s)} ({status.evaluations_since_improvement:,} evaluations) ago"
     succeed = "" if share is None else f"; {share:.1%} of children beat their parents"
     return f"{improved}; {status.lineages:,} lineage{'s' * (status.lineages != 1)} alive{succeed}"
+
+
+def _gains(status: Status) -> str:
+    parts = ", ".join(f"{share:.0%} {source}" for source, share in status.gains.items() if share >= 0.005)
+    is_breeding = status.wide_share is not None and status.state == "running"
+    wide = f"; the wide island now gets {status.wide_share:.0%} of the children" if is_breeding else ""
+    return parts and f"of the recent new bests, by island: {parts}{wide}"
 
 
 def _peers(status: Status) -> str:

@@ -119,7 +119,7 @@ class Lifetime:
             if self._told_to_exit.is_set():
                 return False
             check, pool, culprits = await self._open_evaluators(network, bundles, held)
-            history = HistoryLog(folder.path / HISTORY, *history_bytes(self._run, self._options.evaluators))
+            history = HistoryLog(folder.path / HISTORY, *history_bytes(self._run, self._options.evaluators), pool.slots)
             held.callback(history.close)
             seat, unnamed = map(self._seat_at, (network.host, self._setup.endpoint.advertised.host))
             http = Address(*self._setup.http.getsockname()[:2])

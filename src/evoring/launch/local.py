@@ -149,7 +149,7 @@ class LocalRing:
         return True
 
     def _await_spread(self, status: Status) -> None:
-        """Let every member save that the run has finished before it is stopped."""
+        """Let every member save that the run has finished, and its dashboard read the result, before it is stopped."""
         former = [peer for peer in range(self._run.peers) if _id_of(self._folder, peer) not in status.members]
         deadline = time.monotonic() + SPREAD_PATIENCE_S
         while time.monotonic() < deadline and not self._everyone(_has_finished, former):
@@ -172,4 +172,4 @@ def _id_of(folder: RingFolder, peer: int) -> int:
 
 
 def _has_finished(peer: Client) -> bool:
-    return peer.status().state == "finished"
+    return peer.status().state == "finished" and not peer.this_peer().is_watched

@@ -7,7 +7,7 @@ from evoring.model.views import Obstacle, Status, View
 # By themselves, these do no harm.
 ROUTINE = (
     "not_started", "not_done", "down", "forgetting", "leaving", "slow", "importing", "held_back", "vital_zone",
-    "lost_zone",
+    "lost_zone", "stuck",
 )  # fmt: skip
 NO_LABEL = "(no label)"
 
@@ -40,8 +40,14 @@ def health(status: Status) -> Health:
     doing = f"{label.capitalize()}{reason}"
     if kinds:
         return Health("attention", "needs attention", f"{doing}, and it needs attention: see below.", kinds)
-    if down := len(status.absent):
-        return Health("degraded", f"{label}, {down} down", f"{doing}, with {down} of {status.peers} peers down.", kinds)
+    ailing = {"down": {*status.absent}, "stuck": set[int](), "slow": set[int]()}
+    for each in status.obstacles:
+        if each.kind in ("stuck", "slow"):
+            ailing[each.kind].update(each.peers)
+    if counts := [(len(peers), state) for state, peers in ailing.items() if peers]:
+        short = ", ".join(f"{count} {state}" for count, state in counts)
+        long = " and ".join(f"{count} of {status.peers} peers {state}" for count, state in counts)
+        return Health("degraded", f"{label}, {short}", f"{doing}, with {long}.", kinds)
     if lost := status.lost_zone:
         return Health("degraded", f"{label}, a zone lost", f"{doing}, without zone {lost.name or NO_LABEL}.", kinds)
     return Health("healthy", label, f"{doing}, and healthy.", kinds)

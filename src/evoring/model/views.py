@@ -11,9 +11,10 @@ Outcome = Literal["new", "resumed", "recovered", "lost"]
 # What the evaluators' time goes on, besides kept results. Rows of progress have them in this order.
 Waste = Literal[
     "breeding", "waiting", "repeats", "failed", "infeasible", "pruned", "lost", "starting", "taking_turns", "held_back",
-    "finishing",
+    "finishing", "stuck",
 ]  # fmt: skip
 WASTES: tuple[Waste, ...] = get_args(Waste)
+GainSource = Literal["wide", "open", "local", "sheltered", "distribution", "random"]
 
 
 class View(msgspec.Struct, frozen=True):
@@ -164,6 +165,7 @@ class ThisPeer(View, frozen=True):
     sent_messages: int
     time: float = 0.0  # by this peer's clock
     address: str = ""  # at which other peers reach it
+    is_watched: bool = False  # a dashboard is reading the last figures of the finished run
 
 
 class TokenSighting(View, frozen=True):
@@ -191,6 +193,7 @@ ObstacleKind = Literal[
     "disk",
     "failing",
     "slow",
+    "stuck",
     "forgetting",
     "no_room",
     "refilling",
@@ -331,6 +334,8 @@ class Status(View, frozen=True):
     evaluator_s: float = 0.0  # of the present members, from each launch of their processes
     recent_goodput: float | None = None  # this and the next are of the live peers' last minute
     recent_waste: dict[Waste, float] = {}
+    gains: dict[GainSource, float] = {}  # the share of the recent new bests that each kind of island has bred
+    wide_share: float | None = None  # of the children that are being bred; None without a wide island
     cost: float = 0.0  # the sum of all that the problem has reported
 
     @property
@@ -370,6 +375,7 @@ class Member(View, frozen=True):
     session_evaluations: int = 0
     zone: str = ""
     rack: str = ""
+    source: Literal["disk", "copy"] | None = None  # of the state that its last start restored
     recent_goodput: float | None = None
 
 

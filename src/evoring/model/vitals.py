@@ -23,6 +23,12 @@ CHANCE = 500  # percent, divided by the evaluations seen: what luck adds to a sh
 MANY_FAIL_PERCENT = 24  # with the deadband, it must stay below a third
 DEADBAND_PERCENT = 6  # for the fewest evaluations. It narrows as their noise does
 SLOW_MARGIN_MS = 20  # less may be the machine's scheduler
+STEP_SAMPLES = 5  # in a row, each above 98% of those before. Chance does that once in 50 million
+STEP_S = 5.0  # for which they must last, on every evaluator
+STUCK_S = 8.0  # at least
+STUCK_TIMES = 4  # the longest job, or more if their lengths are uneven
+ONE_STUCK_TIMES = 8  # as long, for one evaluator beside others that work
+FEWEST_CHILDREN, MANY_CHILDREN = 10, 100  # in a group. The fewer, the less their times say of the next
 
 _FIGURE = re.compile(r"\d+(?:\.\d+)?(?:e[-+]\d+)?")
 NOTHING_NEW = " The rest find no new structure."  # ends the obstacle of peers that are down
@@ -40,6 +46,10 @@ class Vitals(msgspec.Struct, array_like=True, frozen=True, gc=False):
     costly_ms: int = 0  # nine in ten recent evaluations took no longer; 0: none has succeeded
     seen: int = 0  # evaluations of this process
     evaluators: int = 1
+    children: int = 0  # that had been evaluated when its oldest job began. Random structures may be far cheaper
+    longest_ms: int = 0  # of its usual jobs
+    all_silent_s: int = 0  # for so long jobs have been running, and none has ended or reported
+    one_silent_s: int = 0  # the same, of the job that has been silent longest
 
 
 class Build(msgspec.Struct, array_like=True, frozen=True):
@@ -52,7 +62,11 @@ class Build(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Gauge:
-    def __init__(self) -> None:
+    def __init__(self, evaluators: int = 1) -> None:
+        self._evaluators = evaluators
+        self._step: list[float] = []  # the latest costs, if each was unusually high
+        self._step_rounds, self._averaged = 0.0, 0
+        self._unusual_s = self._far_s = math.inf
         self._percent = self._steady_percent = self._log_cost = self._mean_s = 0.0
         self._seen = self._samples = self._successes = 0
         self._costs_s: deque[float] = deque(maxlen=COSTS_KEPT)
@@ -69,17 +83,40 @@ class Gauge:
         self._steady_percent = min(max(self._steady_percent, self._percent - band), self._percent + band)
         if not failed:
             self._successes += 1
-            self._log_cost += (math.log(cost_s) - self._log_cost) / min(self._successes, FEWEST)
-            self._costs_s.append(cost_s)
+            self._note_cost(cost_s, count)
+
+    def _note_cost(self, cost_s: float, count: int) -> None:
+        """After a step up, the averages begin again. Two costs show a step that is large beside the usual spread."""
+        self._averaged = min(self._averaged + 1, FEWEST)
+        self._log_cost += (math.log(cost_s) - self._log_cost) / self._averaged
+        (costs_s := self._costs_s).append(cost_s)
+        if cost_s <= self._unusual_s:
+            if len(costs_s) >= ENOUGH_TO_JUDGE and (self._step or not self._successes % 10):
+                ordered = sorted(costs_s)
+                self._unusual_s = ordered[len(ordered) * 49 // 50]
+                self._far_s = ordered[-1] * max(FAR, ordered[-1] / ordered[len(ordered) // 2])
+            self._step, self._step_rounds = [], 0.0
+            return
+        (step := self._step).append(cost_s)
+        self._step_rounds += count / self._evaluators
+        is_far = len(step) > 1 and len(costs_s) > FEWEST and min(step) > self._far_s
+        if self._step_rounds >= max(1, STEP_S / statistics.fmean(step)) and (len(step) >= STEP_SAMPLES or is_far):
+            self._costs_s, self._averaged = deque(step, COSTS_KEPT), min(len(step), FEWEST)
+            self._log_cost = statistics.fmean(map(math.log, step))
+            self._step, self._step_rounds, self._unusual_s = [], 0.0, math.inf
 
     def read(self, build: Build) -> Vitals:
         cost_ms = math.ceil(1000 * math.exp(self._log_cost)) if self._successes >= ENOUGH_TO_JUDGE else 0
-        costly_ms = math.ceil(1000 * sorted(self._costs_s or [0.0])[len(self._costs_s) * 9 // 10])
+        costly_s = sorted(self._costs_s or [0.0])[len(self._costs_s) * 9 // 10]
+        if step := self._step:  # if all peers take one, the first to be sure of it is not slow
+            costly_s = FAR * min(step) if len(step) > 1 or step[0] > self._far_s else costly_s
+        costly_ms = math.ceil(1000 * costly_s)
         return Vitals(round(self._percent), cost_ms, build.key, round(self._steady_percent), costly_ms, self._seen)
 
 
 def outliers(peers: Mapping[int, Vitals], all_fail: list[int]) -> Iterator[Obstacle]:
     yield from _failing(peers, all_fail)
+    yield from _stuck(peers)
     yield from _slow({peer: each for peer, each in peers.items() if each.cost_ms})
 
 
@@ -112,6 +149,29 @@ def _failing(peers: Mapping[int, Vitals], all_fail: list[int]) -> Iterator[Obsta
     if alike and statistics.fmean(each.steady_percent for each in alike) >= MANY_FAIL_PERCENT:
         share = round(statistics.fmean(each.failing_percent for each in alike) / 5) * 5
         yield Obstacle("failing", f"About {share}% of recent evaluations fail, throughout the ring.", [], _REMEDY)
+
+
+def stuck_among(peers: Mapping[int, Vitals]) -> list[int]:
+    """A long evaluation cannot be told from one that hangs, except by those that have ended."""
+    longest_ms = max((each.longest_ms for each in peers.values()), default=0)
+    usual_ms = statistics.median_low([each.cost_ms for each in peers.values() if each.cost_ms] or [math.inf])
+    limit_s = max(STUCK_S, max(STUCK_TIMES, 2 * math.sqrt(longest_ms / usual_ms)) * longest_ms / 1000)
+    if not (before := [each.children for each in peers.values() if each.one_silent_s >= limit_s]):
+        return []
+    # About so many had been evaluated when the first of these jobs began. A peer that has just started has none.
+    children = max(min(before) * len(peers), max(each.children for each in peers.values()) // 2)
+    limit_s *= max(1.0, MANY_CHILDREN / children) ** 2 if children >= FEWEST_CHILDREN else math.inf
+    silent_s = {peer: max(each.all_silent_s, each.one_silent_s / ONE_STUCK_TIMES) for peer, each in peers.items()}
+    return sorted(peer for peer in peers if silent_s[peer] >= limit_s)
+
+
+def _stuck(peers: Mapping[int, Vitals]) -> Iterator[Obstacle]:
+    if stuck := stuck_among(peers):
+        worst_s = max(peers[peer].one_silent_s for peer in stuck)
+        longest_s = max(each.longest_ms for each in peers.values()) / 1000
+        message = f"Some peers seem stuck: a job has run for up to {worst_s} s, where long ones take {longest_s:.1f} s."
+        remedy = "`evoring logs --peer` shows what it has printed. It is ended after `problem.timeout_s`."
+        yield Obstacle("stuck", message, stuck, remedy)
 
 
 def _slow(peers: Mapping[int, Vitals]) -> Iterator[Obstacle]:

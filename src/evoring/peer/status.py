@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterator
 from typing import Literal
 
+from msgspec.structs import replace
+
 from evoring.model import views, vitals
 from evoring.model.baseline import RESCORE, in_words
 from evoring.model.costs import PER_UNIT
@@ -76,9 +78,8 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
     election = node.joining.founding.view
     missing = NOBODY if config.is_started else peerset.unpack(election.absent)
     total, former = node.progress.total, node.progress.former_total
-    (share, waste), (recent_share, recent_waste) = goodput.shares(signs.spent), goodput.shares(signs.recent)
     outcomes = {OUTCOMES[outcome]: count for outcome, count in signs.outcomes.items()}
-    return views.Status(
+    found = views.Status(
         state=STATES[config.phase],
         peer=None if ctx.me == ANYONE else ctx.me,
         peers=len(config.members) or max(ctx.run.peers, election.waiting),
@@ -90,7 +91,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         failures=total.failures,
         evaluations_per_minute=0.0 if node.register.finished else node.progress.evaluations_per_minute,
         elapsed_s=node.progress.elapsed_s,
-        remaining_s=_remaining_s(node),
+        remaining_s=_remaining_s(node, signs),
         direction=ctx.run.problem.direction,
         stop=node.termination.rules,
         stop_reason=_stop_reason(node),
@@ -125,14 +126,24 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
         lost_entries=len(node.catalogue.lost),
         unfound_entries=_unfound(node),
+        zones=zone_status.zones(ctx),
+        lost_zone=zone_status.lost_zone(ctx),
+        restarts=views.Restarts(outcomes, total.recovered, total.lost, signs.lost_state_at or None),
+    )
+    return _with_the_use_of_time(found, signs)
+
+
+def _with_the_use_of_time(found: views.Status, signs: Signs) -> views.Status:
+    (share, waste), (recent_share, recent_waste) = goodput.shares(signs.spent), goodput.shares(signs.recent)
+    return replace(
+        found,
         goodput=share,
         waste=waste,
         evaluator_s=sum(signs.spent) / goodput.PER_SECOND,
         recent_goodput=recent_share,
         recent_waste=recent_waste,
-        zones=zone_status.zones(ctx),
-        lost_zone=zone_status.lost_zone(ctx),
-        restarts=views.Restarts(outcomes, total.recovered, total.lost, signs.lost_state_at or None),
+        gains={source: weight / sum(signs.gains.values()) for source, weight in signs.gains.items()},
+        wide_share=signs.wide[0] / signs.wide[1] / 100 if signs.wide else None,
     )
 
 
@@ -178,6 +189,7 @@ def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Rin
             rack=members.config.place_of(peer).rack,
             session=row.session if row else 0,
             session_evaluations=row.made if row else 0,
+            source=row.source if row else None,
             recent_goodput=goodput.shares(row.recent)[0] if row and members.is_alive(peer) else None,
         )
 
@@ -214,18 +226,20 @@ def _done_early(node: Node) -> list[int]:
     return list(done - node.progress.flagged(Flag.AT_ITS_LIMIT))
 
 
-def _remaining_s(node: Node) -> float | None:
+def _remaining_s(node: Node, signs: Signs) -> float | None:
+    """Once a rule is met, nothing foretells how long the last peer will take."""
     rules, progress, run_state = node.termination.rules, node.progress, node.register.run_state
     if node.register.finished or run_state.stop_reason:
-        return 0.0
-    totals = [rules.evaluations, rules.evaluations_per_peer and rules.evaluations_per_peer * node.ctx.members.size]
+        return 0.0 if node.register.finished else None
     rate = progress.evaluations_per_minute / 60
-    estimates = [(total - node.progress_reporter.evaluations) / rate for total in totals if total and rate]
+    estimates = [signs.slowest_s if rules.evaluations_per_peer else math.inf]
+    if rules.evaluations and rate:
+        estimates.append((rules.evaluations - node.progress_reporter.evaluations) / rate)
     if rules.cost and (cost := node.progress_reporter.cost / PER_UNIT) and rate:
         estimates.append((rules.cost / cost - 1) * node.progress_reporter.evaluations / rate)
     if rules.duration_s:
         estimates.append(rules.duration_s - progress.elapsed_s)
-    return max(0.0, min(estimates)) if estimates else None
+    return min(estimates) if 0 < min(estimates) < math.inf else None
 
 
 def awaits_its_check(node: Node) -> bool:

@@ -1,5 +1,6 @@
 """What `evoring report` shows, gathered from a ring or from its disks."""
 
+import time
 from collections.abc import Callable, Iterable
 from random import Random
 
@@ -9,16 +10,18 @@ from evoring.client import Client
 from evoring.model.candidate import Candidate
 from evoring.model.elites import Kind
 from evoring.model.errors import NotFound
-from evoring.model.history import Store, catalogue
+from evoring.model.history import History, Store, catalogue
 from evoring.model.sampling import Point, Sample
 from evoring.model.search import Run
 from evoring.model.views import Elite, Elites, Entry, Winner
 from evoring.results.collect import from_seal
 from evoring.results.elites import doubts_about, elites_of
+from evoring.results.history import history_of
 from evoring.results.seal.seal import Sealed
 from evoring.web.dashboard import Subject, subject_of
 
 FILES = 64
+COUNTED_ROWS = 500_000  # a longer history is not read through to find its gaps
 DESCRIBED_BYTES = 8_000_000  # for the structures and metrics of one list; its other members have only their figures
 
 
@@ -35,6 +38,8 @@ class Report(msgspec.Struct):
     niches: list[Point] = []
     winner: Winner | None = None  # if it comes from repeats
     is_noisy: bool = False
+    is_finished: bool = False
+    time: float = msgspec.field(default_factory=time.time)
 
 
 def report_of_seal(run: Run, source: Sealed) -> Report:
@@ -42,11 +47,14 @@ def report_of_seal(run: Run, source: Sealed) -> Report:
     figures = totals.evaluations, totals.failures, sample_of(source.history()), points_of(collected.candidates[:1])
     report = Report(run.run_id, run.problem.factory, subject_of(run), *figures, collected.notes)
     report.winner, report.is_noisy = source.seal.winner.view() if source.seal.winner else None, run.problem.noisy
+    report.is_finished = source.seal.finish is not None
+    report.notes += _gaps(history_of(run, source), report)
     return _with_elites(report, lambda kind: elites_of(run, source, kind))
 
 
 def report_of_ring(client: Client, partial: bool) -> Report:
-    run, status, sample = client.run, client.status(member=True), sample_of(client.history().stores)
+    run, status, history = client.run, client.status(member=True), client.history()
+    sample = sample_of(history.stores)
     top = client.top(1, partial=partial)
     notes = ["incomplete: the best that could be read may not be the true best"] * (top.exact_to < len(top.candidates))
     try:
@@ -56,8 +64,18 @@ def report_of_ring(client: Client, partial: bool) -> Report:
     figures = status.evaluations, status.failures, sample, best
     report = Report(run.run_id, run.problem.factory, subject_of(run), *figures, notes)
     report.winner = status.winner if status.winner and status.winner.repeats else None
-    report.is_noisy = run.problem.noisy
+    report.is_noisy, report.is_finished = run.problem.noisy, status.state == "finished"
+    report.notes += _gaps(history, report)
     return _with_elites(report, lambda kind: (client.front if kind == "front" else client.niches)(partial=partial))
+
+
+def _gaps(history: History, report: Report) -> list[str]:
+    if (listed := report.sample.listed) > COUNTED_ROWS:
+        missing = report.evaluations - listed
+        return [f"the history lacks at least {missing:,} rows; `evoring history` says why"] * (missing > 0)
+    for _ in history.batches():
+        pass
+    return [f"the history: {note}" for note in history.notes]
 
 
 def sample_of(stores: Iterable[Store]) -> Sample:

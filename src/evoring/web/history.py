@@ -20,6 +20,20 @@ PEERS_AT_ONCE = 32
 GATHER_S = 10.0
 
 
+async def largest_copies(api: "PeerApi", peers: list[int]) -> tuple[dict[str, tuple[int, int]], int]:
+    """The size and a holder of each file that these peers have, and how many of them did not say."""
+    copies: dict[str, tuple[int, int]] = {}
+
+    async def fails(peer: int) -> bool:
+        with suppress(Unsure):
+            for name, size in (await api.history_sizes(peer)).items():
+                copies[name] = max(copies.get(name, (0, peer)), (size, peer))
+            return False
+        return True
+
+    return copies, sum(await asyncio.gather(*map(fails, peers)))
+
+
 class HistoryReader:
     def __init__(self, api: "PeerApi", budget: Budget) -> None:
         self._api = api

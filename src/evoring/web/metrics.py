@@ -86,6 +86,8 @@ class _Families(Collector):
         yield self._family("ring_stall_seconds", "Running time since the best improved.", status.since_improvement_s)
         yield self._family("ring_lineages", "Lineages that head an island.", status.lineages)
         yield self._family("ring_success_ratio", "Recent children that beat their parents.", status.success_share)
+        yield self._family("ring_gains_ratio", "Recent new bests.", dict(status.gains.items()), by="island")
+        yield self._family("ring_wide_ratio", "The wide island's share of the children.", status.wide_share)
         missing = status.missing_copies - status.missing_files
         yield self._family("ring_missing_copies", "Archive entries that lack a confirmed copy.", missing)
         yield self._family("ring_lost_entries", "Acknowledged entries that no member has.", status.lost_entries)

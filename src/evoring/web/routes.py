@@ -15,16 +15,16 @@ from aiohttp.http import HttpProcessingError
 
 from evoring.model import limits as model_limits
 from evoring.model import views
-from evoring.model.candidate import Structure
+from evoring.model.candidate import Structure, parse_id
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.record import REF_BYTES, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
 from evoring.system.bundles.format import CHUNK_BYTES
-from evoring.web import dashboard, late, limits, logs, project
+from evoring.web import ancestors, dashboard, late, limits, logs, project
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
-from evoring.web.bundles import send_weights
+from evoring.web.bundles import send_files, send_weights
 from evoring.web.commands import under_a_revision
 from evoring.web.connections import Connection
 from evoring.web.downloads import Downloads
@@ -41,6 +41,8 @@ _DEFAULT_TOP_K = 10
 _POLL_FAN_OUT = 24
 _USUAL_PAGE_ROWS = 2000
 _LONGEST_WAIT_S = 60
+_MOST_GENERATIONS = 32
+_LAST_LOOK_S = 3.0  # for a page to read the final leaders
 _LAST_READ_S = 4.0  # less than a page allows beyond its wait
 
 
@@ -70,6 +72,7 @@ class Routes:
         self._history = HistoryReader(api, budget)
         self._sampler = Sampler(api, budget)
         self._downloads = Downloads()
+        self._pages_waiting, self._watched_until = 0, 0.0
         # A * stands for the third part of the path.
         self._table: dict[str, dict[str, Handler]] = {
             "/": {"GET": self._dashboard},
@@ -83,6 +86,8 @@ class Routes:
             "/v1/candidates": {"GET": self._page, "POST": self._submit},
             "/v1/candidates/*": {"GET": self._get},
             "/v1/candidates/*/weights": {"GET": self._weights},
+            "/v1/candidates/*/files": {"GET": self._files},
+            "/v1/candidates/*/ancestors": {"GET": self._ancestors},
             "/v1/candidates/*/record": {"GET": self._record},
             "/v1/bundles/*": {"GET": self._bundle},
             "/v1/status": {"GET": self._status},
@@ -94,7 +99,7 @@ class Routes:
             "/v1/peers/*/inventory": {"GET": self._holdings},
             "/v1/peers/*/records": {"POST": self._holdings},
             "/v1/peers/*/call": {"POST": self._files_of_the_call},  # the dashboard's key may make any GET
-            "/v1/peer": {"GET": _plain(api.this_peer)},
+            "/v1/peer": {"GET": self._this_peer},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
             "/v1/peer/log": {"POST": self._log},  # output may hold what the dashboard's key must not read
             "/v1/peer/snapshot": {"GET": self._snapshot},
@@ -134,10 +139,19 @@ class Routes:
         """One that has waited has the best only at the finish, and if that is read before this peer exits."""
         if not (wait_s := _number("wait_s", request.query.get("wait_s", "0"), 0, _LONGEST_WAIT_S)):
             return as_json(dashboard.overview(self._run, await self._api.status()))
-        await self._api.wait_for_finish(wait_s)
-        if (status := await self._api.status(read_best=False)).state == "finished":
-            status = self._api.with_best(status, await self._last_best())
+        self._pages_waiting += (is_a_page := _flag(request, "page"))
+        try:
+            await self._api.wait_for_finish(wait_s)
+            if (status := await self._api.status(read_best=False)).state == "finished":
+                status = self._api.with_best(status, await self._last_best())
+                self._watched_until = time.monotonic() + _LAST_LOOK_S if is_a_page else self._watched_until
+        finally:
+            self._pages_waiting -= is_a_page
         return as_json(dashboard.overview(self._run, status))
+
+    async def _this_peer(self, request: web.BaseRequest) -> web.StreamResponse:
+        is_watched = (self._pages_waiting > 0 and self._api.is_finished) or time.monotonic() < self._watched_until
+        return as_json(msgspec.structs.replace(await self._api.this_peer(), is_watched=is_watched))
 
     async def _last_best(self) -> views.Best | None:
         reading, closing = asyncio.ensure_future(self._api.best()), asyncio.ensure_future(self.closing.wait())
@@ -217,6 +231,21 @@ class Routes:
                 return await send(request, answer(weights, "application/octet-stream"))
         async with self._downloads.stream():
             return await send_weights(request, self._api, self._budget, weights)
+
+    async def _files(self, request: web.BaseRequest) -> web.StreamResponse:
+        async with self._downloads.of(lambda: self._look_up(self._api.weights, request)) as record:
+            if not (isinstance(record, Record) and record.bundle and record.bundle.is_folder):
+                raise InvalidInput(f"{_subject(request)} has no files")
+        async with self._downloads.stream():
+            return await send_files(request, self._api, self._budget, record)
+
+    async def _ancestors(self, request: web.BaseRequest) -> web.StreamResponse:
+        generations = _number("generations", request.query.get("generations", "8"), 0, _MOST_GENERATIONS)
+        search = ancestors.Search(self._api, self._budget, parse_id(_subject(request)), generations)
+        before = _optional(request, "before") or time.time()
+        self._budget.charge(self._poll_price_s)
+        async with self._downloads.of(lambda: search.run(before)) as found:
+            return await send(request, as_json(found))
 
     async def _record(self, request: web.BaseRequest) -> web.StreamResponse:
         async with self._downloads.of(lambda: self._look_up(self._api.record, request)) as record:

@@ -12,6 +12,7 @@ from evoring.model.errors import Unsure
 from evoring.model.sampling import Sample
 from evoring.web import limits
 from evoring.web.budget import Budget
+from evoring.web.history import largest_copies
 
 if TYPE_CHECKING:
     from evoring.peer.api import PeerApi
@@ -58,18 +59,8 @@ class Sampler:
         return msgspec.json.encode(sample)
 
     async def _largest_copies(self, sample: Sample, rng: Random) -> dict[str, tuple[int, int]]:
-        """The size and a holder of each file that some of the peers have."""
         status = await self._api.status(read_best=False, of_a_member=True)
         up = sorted(set(status.members) - set(status.down))
         sample.unasked = len(status.members) - min(PEERS, len(up))
-        copies: dict[str, tuple[int, int]] = {}
-
-        async def ask(peer: int) -> None:
-            try:
-                for name, size in (await self._api.history_sizes(peer)).items():
-                    copies[name] = max(copies.get(name, (0, peer)), (size, peer))
-            except Unsure:
-                sample.unread += 1
-
-        await asyncio.gather(*map(ask, rng.sample(up, min(PEERS, len(up)))))
+        copies, sample.unread = await largest_copies(self._api, rng.sample(up, min(PEERS, len(up))))
         return copies

@@ -165,7 +165,8 @@ class WorkerPool:
         """It is read on the tick of a look, so collecting costs no further turn of the peer."""
         self._collect_all(ROWS_WRITTEN)
         self._timesheet.spent_s["repeats"] += sum(slot.take_repeats_s() for slot in self._slots)
-        return self._timesheet.read(time.monotonic(), filter(None, (slot.unreported_s for slot in self._slots)))
+        busy = [(running_s, slot.silent_s) for slot in self._slots if (running_s := slot.unreported_s)]
+        return self._timesheet.read(time.monotonic(), (each[0] for each in busy), (min(each) for each in busy))
 
     def best_withheld(self, for_s: float) -> float:
         """Of the results that are older than that, and that `outputs` has not given.

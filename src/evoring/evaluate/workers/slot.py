@@ -78,7 +78,7 @@ class Slot:
         self._awaits_room = False
         self._last_seen_job = self._last_handed_job = protocol.NO_JOB
         self._last_seen_order = 0
-        self._running_s = self._silent_s = self._order_s = self._handing_s = self._stopped_s = 0.0
+        self._running_s = self.silent_s = self._order_s = self._handing_s = self._stopped_s = 0.0
         self._reports, self._reported_until = 0, time.time()
         self._loop.add_reader(process.doorbell.fileno(), self._on_doorbell)
         self._send(*(request for request, _ in self.requests.asked))
@@ -94,14 +94,14 @@ class Slot:
         running = self._process.running_job
         self._running_s = self._running_s + elapsed_s if running == self._last_seen_job else 0.0
         reports = self._process.trial.reports
-        self._silent_s = min(self._silent_s + elapsed_s, self._running_s) if reports == self._reports else 0.0
+        self.silent_s = min(self.silent_s + elapsed_s, self._running_s) if reports == self._reports else 0.0
         self._last_seen_job, self._reports = running, reports
         if running == protocol.CHECK_JOB and self._check:
             timeout_s = self._check.timeout_s(timeout_s)
-        if not self._is_loaded.is_set() and self._silent_s > max(self._process.load_timeout_s, timeout_s):
+        if not self._is_loaded.is_set() and self.silent_s > max(self._process.load_timeout_s, timeout_s):
             self._load_error = str(cannot_load(self._settings, f"it took more than {self._running_s:.0f} s"))
             self._replace()
-        elif running != protocol.NO_JOB and self._silent_s > timeout_s:
+        elif running != protocol.NO_JOB and self.silent_s > timeout_s:
             self._replace(Failed(running, f"timed out after {timeout_s:g} s", "", self._running_s))
         elif self._stopped_s > STOPPED_S or (self._handing_s > HUNG_S and self._process.waits_in_the_kernel):
             self._leaving = protocol.Leaving()

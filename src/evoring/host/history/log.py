@@ -43,7 +43,7 @@ HUNG_S = 20.0  # after which a read fails
 
 
 class HistoryLog(History):
-    def __init__(self, folder: Path, limit_bytes: float, least_bytes: float = math.inf) -> None:
+    def __init__(self, folder: Path, limit_bytes: float, least_bytes: float = math.inf, evaluators: int = 1) -> None:
         self._loop = asyncio.get_running_loop()
         self._backlog = Backlog()
         self._batcher = Batcher(self._backlog)
@@ -51,7 +51,7 @@ class HistoryLog(History):
         self._writer = Writer(self._files, self._backlog, self._on_full_segment)
         self._tables = Tables(self._files)
         self._listener: Callable[[], None] = lambda: None
-        self._gauge = Gauge()
+        self._gauge = Gauge(evaluators)
         self._version: str | None = None
         self._code: str | None = None
         self._peer = 0

@@ -84,6 +84,7 @@ class Breeder:
         self._outcomes = Outcomes(
             ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration, calls
         )
+        self.gains = self._outcomes.gains
         self.weights = Weights(ctx, evaluator, state, replicator.holders, self._take, self._held_back_share)
         self.weights.dispatch = self._dispatch
         self._paused = self._rests = self._is_running = False

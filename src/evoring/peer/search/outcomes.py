@@ -13,6 +13,7 @@ from evoring.peer.search.calls import Calls
 from evoring.peer.search.child import Child
 from evoring.peer.search.evaluations import Evaluations
 from evoring.peer.search.failures import Failures
+from evoring.peer.search.gains import Gains
 from evoring.peer.search.islands import WIDE
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.pace import Pace
@@ -45,6 +46,7 @@ class Outcomes:
         self._failures = failures
         self._passing_on = passing_on
         self._migration = migration
+        self.gains = Gains(state, ctx.sign)
         self._calls = calls
 
     def on_results(self, outputs: Iterable[Evaluated]) -> None:
@@ -102,6 +104,7 @@ class Outcomes:
         output = Evaluated.joined(outputs)
         ids, parents, fitness, seconds, kept = order.ids, order.parents, output.fitness, output.seconds, output.kept
         self._count(order, output)
+        self.gains.note(children, kept, parents.count(()))
         self._post(ids, parents, output)
         self._state.forget(ids)
         if all(parents):

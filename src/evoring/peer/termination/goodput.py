@@ -48,7 +48,7 @@ class Goodput:
     def count_on(self, earlier: Iterable[Row], restored: int) -> None:
         """From the rows of other sessions. `restored` is how many of their evaluations the state has."""
         last = self._earlier = max(filter(None, [self._earlier, *earlier]), key=lambda r: sum(r.spent), default=None)
-        before: dict[Use, float] = dict(zip(USES, ended(last.spent), strict=False)) if last else {}
+        before: dict[Use, float] = dict(zip(USES, ending_as("lost", last.spent), strict=False)) if last else {}
         if last and last.timed:
             for use in OUTCOMES:
                 each = before[use] / last.timed
@@ -58,11 +58,12 @@ class Goodput:
         self.evaluations = restored + self._made
 
 
-def ended(spent: Sequence[int]) -> list[int]:
-    """As it stands if that process has died."""
-    by_use = dict(zip(USES, spent, strict=False))
+def ending_as(use: Use, spent: Sequence[int]) -> list[int]:
+    """With what is under way counted as that."""
+    by_use = dict(zip_longest(USES, spent, fillvalue=0)) if spent else {}
     if by_use:
-        by_use["lost"], by_use["running"] = by_use["lost"] + by_use["running"], 0
+        running, by_use["running"] = by_use["running"], 0
+        by_use[use] += running
     return [*by_use.values()]
 
 

@@ -25,9 +25,11 @@ from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.goodput import Goodput
 from evoring.peer.termination.progress import SAMPLE_EVERY_S, ProgressTable
 from evoring.peer.termination.rows import HAS_A_CATALOGUE, OUTCOMES, Row
+from evoring.peer.termination.silences import Silences
 from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
 from evoring.peer.termination.watchdog import Watchdog
+from evoring.peer.waiting import now
 
 SAMPLES_PER_SAVE = 10
 IN_FLIGHT_SHOWN = 64  # in the whole ring, as every census carries them
@@ -73,7 +75,7 @@ class ProgressReporter:
         self._shortfalls = Shortfalls()
         self._ticks = itertools.count()
         self._is_restored = self._counts_time = False
-        self._goodput = Goodput()
+        self._goodput, self._silences = Goodput(), Silences()
 
     @property
     def evaluations(self) -> int:
@@ -126,6 +128,9 @@ class ProgressReporter:
         self._counts_time = not self._register.finished
         earlier = [row for row in self._progress.rows_of(ctx.me) if row.session != ctx.session]
         self._goodput.count_on(earlier, state.evaluations - state.made)
+        self._silences.note(now(), reading, self._breeder.gains.children)
+        for row in earlier:
+            self._breeder.gains.take_on(row.gains)
 
     def _why_idle(self, has_begun: bool) -> Waste:
         if self._termination.done or self._termination.reason():
@@ -186,7 +191,7 @@ class ProgressReporter:
             forgets_ids=self._known.forgetting,
             lineages=tuple({int(head.lineage[:7] or "0", 16) for head in islands.heads()}),
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
-            vitals=msgspec.structs.replace(vitals, evaluators=max(1, breeder.slots)),
+            vitals=msgspec.structs.replace(self._silences.added_to(vitals), evaluators=max(1, breeder.slots)),
             per_hour=0 if self._termination.done else self._rate.per_hour(),
             archive_percent=math.ceil(100 * pinned_bytes / self._room.submits_share_bytes),
             http=ctx.http,
@@ -206,6 +211,9 @@ class ProgressReporter:
             spent=self._goodput.spent,
             timed=self._goodput.evaluations,
             recent=self._goodput.recent,
+            gains=breeder.gains.weights,
+            wide_percent=round(100 * islands.wide_share) if islands.wide and not breeder.sampler.makes_all else None,
+            source=report.source,
             reported=ctx.ring_time(),
             done_under=-1 if ctx.me in self._register.awaited else ctx.config.rules_version,
             advanced=0 if self._termination.reason() else breeder.advanced,

@@ -2,7 +2,9 @@
 
 import typing
 
-from evoring.model.views import InFlight, Outcome
+import msgspec
+
+from evoring.model.views import GainSource, InFlight, Outcome
 from evoring.model.vitals import Vitals
 from evoring.peer.island_replication.manifest import Losses
 from evoring.peer.membership.totals import Totals
@@ -69,6 +71,9 @@ class Row(Message, frozen=True, gc=False):
     prices: tuple[int | None, int | None] = (None, None)  # this and the next two are for `shares`, while it is absent
     under_way: tuple[int, int] = (0, 0)
     paid: int = 0
+    gains: dict[GainSource, float] = msgspec.field(default_factory=dict)  # see `search.gains`
+    wide_percent: int | None = None
+    source: typing.Literal["disk", "copy"] | None = None  # of its last start
 
     @property
     def totals(self) -> Totals:

@@ -9,15 +9,17 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from evoring.model import vitals
-from evoring.model.views import InFlight, Obstacle
+from evoring.model.views import GainSource, InFlight, Obstacle
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Totals
 from evoring.peer.rpc.calls import Message
+from evoring.peer.search.gains import added
 from evoring.peer.search.weights import Limit
 from evoring.peer.termination import goodput
 from evoring.peer.termination.rows import LOST, Row
+from evoring.peer.timesheet import Use
 
 
 class GroupSum(Message, frozen=True, gc=False):
@@ -79,6 +81,8 @@ class Signs(Message, frozen=True):
     outcomes: dict[int, int] = msgspec.field(default_factory=dict)  # how many members' last starts had each
     lost_state_at: int = 0  # the latest of those starts that lost its state
     spent: tuple[int, ...] = ()  # for this and `recent`, see `goodput`
+    gains: dict[GainSource, float] = msgspec.field(default_factory=dict)
+    slowest_s: float = 0.0  # until every member has made `stop.evaluations_per_peer`
     # The rest is of the live peers only.
     per_hour: int = 0
     missing_copies: int = 0
@@ -92,6 +96,7 @@ class Signs(Message, frozen=True):
     outliers: tuple[Obstacle, ...] = ()  # each peer is compared with its own group
     under_replicated_s: int = 0
     recent: tuple[int, ...] = ()
+    wide: tuple[int, ...] = ()  # the sum of the evaluators' percentages, and their number
 
     @classmethod
     def of(cls, ctx: Context, peers: PeerSet, table: Mapping[int, Row]) -> "Signs":
@@ -101,16 +106,24 @@ class Signs(Message, frozen=True):
         all_fail = [row.peer for row in live if row.evaluations_fail]
         made = {peer: table[peer].evaluations if peer in table else 0 for peer in peers}
         done = flagged(ctx, rows, Flag.HAS_LAST_COUNTS) | peerset.unpack(ctx.config.done)
+        of_live = {row.peer: row.vitals for row in current(ctx, live)}
+        stuck = vitals.stuck_among(of_live)
+        ends: dict[int, Use] = {row.peer: "stuck" if row.peer in stuck else "running" for row in live}
         return cls(
             flags={flag: peerset.pack(named) for flag in Flag if (named := flagged(ctx, rows, flag))},
             fewest_evaluations=min(made.values(), default=0),
             fewest_at_work=min((made[peer] for peer in peers - done), default=math.inf),
             outcomes=dict(Counter(row.outcome for row in rows)),
             lost_state_at=max((row.started for row in rows if row.outcome == LOST), default=0),
-            spent=goodput.total(
-                row.spent if ctx.members.is_alive(row.peer) else goodput.ended(row.spent) for row in rows
+            spent=goodput.total(goodput.ending_as(ends.get(row.peer, "lost"), row.spent) for row in rows),
+            recent=goodput.total(
+                [row.vitals.evaluators * each for each in goodput.ending_as(ends[row.peer], row.recent)] for row in live
             ),
-            recent=goodput.total([row.vitals.evaluators * each for each in row.recent] for row in live),
+            gains=added(row.gains for row in rows),
+            wide=goodput.total(
+                (r.vitals.evaluators * r.wide_percent, r.vitals.evaluators) for r in live if r.wide_percent is not None
+            ),
+            slowest_s=max((_left_s(ctx, table.get(peer)) for peer in peers - done), default=0.0),
             per_hour=per_hour(ctx, rows),
             missing_copies=sum(row.missing_copies for row in live),
             missing_files=sum(row.missing_files for row in live),
@@ -120,7 +133,7 @@ class Signs(Message, frozen=True):
             successes=sum(successes),
             breeders=len(successes),
             in_flight=tuple(each for row in live for each in row.in_flight),
-            outliers=tuple(vitals.outliers({row.peer: row.vitals for row in live}, all_fail)),
+            outliers=tuple(vitals.outliers(of_live, [peer for peer in all_fail if peer in of_live])),
         )
 
     @classmethod
@@ -135,6 +148,9 @@ class Signs(Message, frozen=True):
             lost_state_at=max((each.lost_state_at for each in groups), default=0),
             spent=goodput.total(each.spent for each in groups),
             recent=goodput.total(each.recent for each in groups),
+            gains=added(each.gains for each in groups),
+            wide=goodput.total(each.wide for each in groups),
+            slowest_s=max((each.slowest_s for each in groups), default=0.0),
             per_hour=sum(each.per_hour for each in groups),
             missing_copies=sum(each.missing_copies for each in groups),
             missing_files=sum(each.missing_files for each in groups),
@@ -149,7 +165,14 @@ class Signs(Message, frozen=True):
 
     def flags_among(self, peers: PeerSet) -> "Signs":
         """What still holds of a group that has fallen silent."""
-        return Signs({flag: peerset.pack(peerset.unpack(named) & peers) for flag, named in self.flags.items()})
+        flags = {flag: peerset.pack(peerset.unpack(named) & peers) for flag, named in self.flags.items()}
+        return Signs(flags, slowest_s=math.inf)
+
+
+def _left_s(ctx: Context, row: Row | None) -> float:
+    if (left := (ctx.run.stop.evaluations_per_peer or 0) - (row.evaluations if row else 0)) <= 0:
+        return 0.0
+    return 3600 * left / rate if (rate := per_hour(ctx, [row] if row else [])) else math.inf
 
 
 def digest_of(members: PeerSet) -> int:

@@ -276,7 +276,8 @@ class Evaluator:
 
     def read_timesheet(self) -> Reading:
         time = self.loop.clock.now
-        return self.timesheet.read(time, (time - each.busy_since for each in self._workers if each.is_at_work))
+        running_s = [time - each.busy_since for each in self._workers if each.is_at_work]
+        return self.timesheet.read(time, running_s, running_s)
 
     def held_failures(self) -> int:
         return 0

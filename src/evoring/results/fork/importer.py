@@ -22,7 +22,7 @@ from evoring.results.fork.part import MAY_PASS, Part, Source
 from evoring.results.fork.reading import COUNTED, Reader
 from evoring.results.fork.reservation import reservation
 from evoring.results.fork.scoring import Scoring
-from evoring.results.fork.sharing import REPORT_S, ReportParts, Sharing
+from evoring.results.fork.sharing import HUNG_S, REPORT_S, ReportParts, Sharing
 
 MEETING_S = 5.0  # for the other peers to be ready to score and to inherit
 SAMPLES_S = 20.0  # for the next of the others' samples, beyond three times what its own took
@@ -58,6 +58,7 @@ class _Importer:
         self._counts: dict[str, Counter[str]] = {}  # by where the part is
         self._current = NOBODY  # the part that it is importing
         self._has_said_imported = False
+        self._sign: tuple[object, float] = None, now()  # of progress, and since when
 
     async def run(self) -> None:
         """Imports this peer's share of the parts. Once the import has ended, no later start touches the old run."""
@@ -145,7 +146,12 @@ class _Importer:
     def _report(self) -> ReportParts:
         done = self._with_progress(done=True) - self._intake.owed
         in_reach, taken, known = map(peerset.pack, (self._in_reach(), self._taken(), done))
-        return ReportParts(in_reach, taken, known, self._intake.needs_disk_mb, self._scoring.is_failing)
+        intake = self._intake
+        sign = dict(intake.progress), self._current, self._reader.files_taken
+        if sign != self._sign[0] or not self._current or intake.needs_disk_mb or intake.awaits_an_evaluation:
+            self._sign = sign, now()
+        is_hung = now() - self._sign[1] > HUNG_S
+        return ReportParts(in_reach, taken, known, intake.needs_disk_mb, self._scoring.is_failing, is_hung)
 
     @asynccontextmanager
     async def _opened(self, id: int) -> AsyncIterator[Part]:

@@ -111,6 +111,10 @@ class Intake:
         return self.run.reference.record() is not None or self._results() > self._results_before
 
     @property
+    def awaits_an_evaluation(self) -> bool:
+        return self._node.breeder.submitted > 0
+
+    @property
     def members(self) -> PeerSet:
         return self._node.register.unretired
 

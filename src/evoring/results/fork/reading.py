@@ -30,6 +30,7 @@ COUNTED = ("kept", "rescored", "failed", "dropped", "unreadable")
 class Reader:
     def __init__(self, source: Source, intake: Intake, scoring: Scoring) -> None:
         self._source, self._intake, self._scoring = source, intake, scoring
+        self.files_taken = 0  # of the history
         self._run = intake.run
         self._counts = Counter[str]()
         self._codes: dict[int, str | None] = {}  # by part: the hash of the problem's code, if its sample agreed
@@ -174,6 +175,7 @@ class Reader:
             for name in filter(found.holders.__contains__, names):
                 if content := await self._source.call(functools.partial(read, name)):
                     await self._intake.add_history(name, content)
+                self.files_taken += 1
 
 
 def _agree(one: Record, other: Record, tolerance: float) -> bool:

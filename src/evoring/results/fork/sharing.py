@@ -16,6 +16,7 @@ from evoring.peer.consensus.owed import Earlier
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.waiting import now
 from evoring.results.fork.intake import Intake
 
 HUB_KEY = b"\xee" * 16
@@ -23,6 +24,7 @@ REPORT_S = 0.25
 REPORTS_PER_S = 200  # at most, to the hub of a large ring
 ANSWER_S = 1.0
 NAMED = 20
+HUNG_S = 300.0
 GIVE_FROM = "Launch a machine that has them with --from, or mend what the event `import_waits` names."
 
 
@@ -34,6 +36,7 @@ class Share(Message, frozen=True):
     busy: tuple[int, ...] = ()  # the members that are importing
     failing: tuple[int, ...] = ()
     needs_disk_mb: int = 0
+    hung: tuple[int, ...] = ()
 
 
 class ReportParts(Request[Share], frozen=True):
@@ -42,12 +45,14 @@ class ReportParts(Request[Share], frozen=True):
     done: bytes  # those that it knows to be imported, which the hub may not have heard yet
     needs_disk_mb: int  # while it waits for room for the old archive
     is_failing: bool  # while it waits for evaluations to work
+    is_hung: bool = False  # its import has made no progress for HUNG_S
 
 
 class Sharing:
     def __init__(self, intake: Intake) -> None:
         self.share = Share()
         self._intake, self._ctx = intake, intake.ctx
+        self._looked_at = now()  # when every live member was last known to have reported
         self._reports: dict[int, ReportParts] = {}  # the rest is the hub's
         self._readers: dict[int, int] = {}  # by part
         self._summary = Share()
@@ -62,6 +67,7 @@ class Sharing:
                 await self._intake.until_it_opens_or_ends()
             hub = ctx.members.owner_of(HUB_KEY)
             self.share = await ctx.rpc.call(hub, report(), ANSWER_S, tries=3) or self.share
+            self._looked_at = now() if self.share.have_looked else self._looked_at
             await asyncio.sleep(REPORT_S + ctx.members.size / REPORTS_PER_S)
 
     def obstacle(self) -> Obstacle:
@@ -74,6 +80,14 @@ class Sharing:
             message = "No peer can read the backup that is being restored."
             remedy = "Launch the folder that `evoring restore` wrote, or mend what the event `import_waits` names."
             return Obstacle("not_imported", message, [], remedy)
+        if not (intake.is_stopped or share.needs_disk_mb or share.failing) and (
+            share.hung or (not share.have_looked and now() - self._looked_at > HUNG_S)
+        ):
+            message = f"The import has made no progress on some peers for over {HUNG_S / 60:.0f} minutes."
+            remedy = (
+                "A very large folder can take so long to open. Otherwise see whether its disk or file server hangs."
+            )
+            return Obstacle("not_imported", message, list(share.hung), remedy)
         if fork.restores:
             return Obstacle("importing", "The run is being restored from its backup.", list(share.busy), "Wait.")
         if intake.is_stopped:
@@ -137,6 +151,7 @@ class Sharing:
             tuple(peer for peer, each in reports.items() if each.taken)[:NAMED],
             tuple(peer for peer, each in reports.items() if each.is_failing)[:NAMED],
             max((each.needs_disk_mb for each in reports.values()), default=0),
+            tuple(peer for peer in reach if reports[peer].is_hung)[:NAMED],
         )
 
 

@@ -4,7 +4,11 @@ const ENTRIES_KEPT = 2000;
 const READS_A_REFRESH = 40;
 const READS_AT_ONCE = 3;
 const GENERATIONS = 8;
-const WEIGHTS_TIMEOUT_MS = 60000;
+const WEIGHTS_TIMEOUT_MS = 3600000; // files may take gigabytes
+const HISTORY_TIMEOUT_MS = 25000;
+const GAIN_SOURCES = {
+  wide: "the wide island", open: "open islands", local: "local islands", sheltered: "sheltered islands", distribution: "the distribution", random: "random structures",
+};
 const FOUND_AT = " found at"; // stands among the metrics' names
 
 const candidateLink = (id, text = html("code", {}, id.slice(0, 8))) => html("a", { href: `#candidate=${encodeURIComponent(id)}` }, text);
@@ -12,6 +16,7 @@ const candidateLink = (id, text = html("code", {}, id.slice(0, 8))) => html("a",
 // Each candidate is read once. Looking for one that is not kept makes the peer ask all others, so a miss is kept too.
 class Entries {
   #readings = new Map();
+  #rows = new Map(); // of the history, for those that are not kept; or why there is none
 
   get(id) {
     return this.#readings.get(id) ?? new Reading();
@@ -27,6 +32,30 @@ class Entries {
       if (reading.value) reading.brief = brief(reading.value.structure).slice(0, 160);
     }
     return reading.value;
+  }
+
+  // The entry, or else as much as the history has of it.
+  known(id) {
+    return this.get(id).value ?? this.#rows.get(id)?.value;
+  }
+
+  whyUnknown(id) {
+    const { error } = this.get(id);
+    return !error ? "" : error.status !== 404 ? "cannot be read" : (this.#rows.get(id)?.reason ?? "looking in the history…");
+  }
+
+  // One search brings several generations. `child` bounds where it looks.
+  async loadRow(id, child) {
+    if (this.get(id).error?.status !== 404 || this.#rows.get(id)?.isFinal) return;
+    if (this.#rows.size > ENTRIES_KEPT) this.#rows.clear();
+    const before = child?.origin ? `&before=${Math.ceil(child.origin.time)}` : "";
+    try {
+      const { rows, is_complete: isFinal } = await readExactly(`candidates/${id}/ancestors?generations=${GENERATIONS}${before}`, HISTORY_TIMEOUT_MS);
+      this.#rows.set(id, { isFinal, reason: isFinal ? "not kept, and not in the history" : "not kept, and not in the latest history" });
+      for (const row of rows) this.#rows.set(row.id, { isFinal: true, value: { metrics: {}, ...row, origin: row, isRow: true } });
+    } catch (error) {
+      this.#rows.set(id, { reason: "not kept, and the history cannot be read now" });
+    }
   }
 
   // A few at a time, the best first: early in a run, the whole leaderboard changes between two refreshes.
@@ -57,7 +86,7 @@ function showTop({ value: top, time, error }, entries, status, isLive) {
     archived ? "archived" : "leader",
     html("code", {}, entries.get(id).brief ?? "…"),
   ];
-  show("top", table({ Rank: "quiet", Fitness: "strong", Id: "quiet optional", Kept: "quiet", Structure: "clipped" }, candidates.map(row)));
+  show("top", table({ Rank: "quiet", Fitness: "strong", Id: "quiet optional", Kept: "quiet optional", Structure: "clipped" }, candidates.map(row)));
   show(
     "top-note",
     !reason && (exactTo < candidates.length ? `Only the first ${count(exactTo)} ranks are sure to be exact. ` : isLive ? "These ranks are exact. " : "These ranks were exact at the finish. "),
@@ -113,11 +142,14 @@ function showScatter({ value: top, error }, entries) {
 
 function showSearch(status, { value, time, error }) {
   const { since_improvement_s: stalledS, evaluations_since_improvement: stalled, success_share: share } = status;
+  const gains = Object.entries(status.gains).filter(([, part]) => part >= 0.005);
   const heads = status.state === "finished" ? "headed" : "heads";
   show("search", facts([
     [status.state === "finished" ? "From the best to the finish" : "Since the best improved", stalledS === null ? "–" : `${duration(stalledS)}, ${counted(stalled, "evaluation")}`],
     ["Children that beat their parents", share === null ? "–" : percent(share)],
     [`Lineages that ${status.state === "finished" ? "headed" : "head"} an island`, count(status.lineages)],
+    gains.length > 0 && ["Recent gains came from", gains.map(([source, part]) => `${GAIN_SOURCES[source]} ${Math.round(100 * part)}%`).join(", ")],
+    status.state === "running" && status.wide_share !== null && ["Children of the wide island", `${Math.round(100 * status.wide_share)}%`],
   ]));
   const row = ({ id, fitness, lineage, alive }) =>
     [lineage, html("code", {}, lineage.slice(0, 8)), candidateLink(id, exactly(fitness)), alive ? `${heads} an island` : `${heads} none`];
@@ -125,23 +157,28 @@ function showSearch(status, { value, time, error }) {
   show("lineages-note", value && error && `Not current: ${error.message}. This is the list of ${moment(time)}.`);
 }
 
-// The line of first parents, for as long as they are kept, each with the others that it was bred with.
+// The line of first parents, as far as it is known, each with the others that it was bred with.
 function ancestry(entry, entries, generations) {
   const line = [];
   for (let child = entry; child?.parents.length && line.length < generations; ) {
     const parents = [...new Set(child.parents)].slice(0, line.length ? READS_AT_ONCE : Infinity);
     line.push(parents);
-    child = parents.map((id) => entries.get(id).value).find(Boolean);
+    child = parents.map((id) => entries.known(id)).find(Boolean);
   }
   return line;
 }
 
 async function loadCandidate(id, entries, generations, onProgress) {
-  let child = await entries.load(id, true);
+  await entries.load(id, true);
   onProgress();
+  await entries.loadRow(id);
+  onProgress();
+  let child = entries.known(id);
   for (let generation = 0; child && generation < generations; generation++) {
     const parents = [...new Set(child.parents)].slice(0, READS_AT_ONCE);
-    child = (await Promise.all(parents.map((parent) => entries.load(parent)))).find(Boolean);
+    await Promise.all(parents.map((parent) => entries.known(parent) ?? entries.load(parent)));
+    for (const parent of parents) await entries.loadRow(parent, child);
+    child = parents.map((parent) => entries.known(parent)).find(Boolean);
     onProgress();
   }
 }
@@ -150,42 +187,46 @@ function describeAncestry(entry, entries, generations) {
   const line = ancestry(entry, entries, generations);
   if (!line.length) return quiet("It has no parents: it was drawn at random, seeded or submitted.");
   const parent = (id) => {
-    const { value, error } = entries.get(id);
-    const said = value ? significant(value.fitness) : error?.status === 404 ? "not kept" : error ? "cannot be read" : "";
+    const said = Number.isFinite(entries.known(id)?.fitness) ? significant(entries.known(id).fitness) : entries.whyUnknown(id);
     return html("span", { class: "parent" }, candidateLink(id), " ", said, " ");
   };
   const name = (index) => ["Parents", "Grandparents"][index] ?? `${index + 1} generations back`;
   return [
     facts(line.map((parents, index) => [name(index), parents.map(parent)])),
-    line.length > 1 && quiet("Each row has the parents of the first in the row above that is still kept."),
+    line.length > 1 && quiet("Each row has the parents of the first in the row above that is known."),
     line.length === generations && html("button", { type: "button", "data-action": "further" }, "Further back"),
   ];
 }
 
-function describeCandidate(id, entries, top, generations, saving) {
-  const { value: entry, error } = entries.get(id);
+function describeCandidate(id, entries, subject, top, generations, saving) {
+  const [entry, { error }] = [entries.known(id), entries.get(id)];
   const notKept = "No peer that answered keeps this candidate. Only the leaders and the archive are kept.";
-  if (!entry) return html("p", {}, !error ? "Reading…" : error.status === 404 ? notKept : `It cannot be read: ${error.message}.`);
-  const { fitness, archived, origin, holders, metrics, structure } = entry;
+  if (!entry) return html("p", {}, !error ? "Reading…" : error.status === 404 ? notKept : withCode(`It cannot be read: ${error.message}.`));
+  const { fitness, archived, origin, holders, metrics, structure, objectives = [], niche = [], cost, notes = {}, isRow } = entry;
   const rank = top?.candidates.findIndex((each) => each.id === id) ?? -1;
   const isArchived = archived || top?.candidates[rank]?.archived;
-  const kept = error?.status === 404 ? "no longer" : [isArchived ? "archived for ever" : "while it is among the best", ", on peers ", peerLinks(holders)];
+  const kept = isRow ? "only as a row of the history" : error?.status === 404 ? "no longer" : [isArchived ? "archived for ever" : "while it is among the best", ", on peers ", peerLinks(holders)];
   return [
     facts([
-      ["Fitness", html("b", {}, String(fitness))],
+      objectives.length ? false : ["Fitness", html("b", {}, String(fitness))],
+      ...objectives.map((value, at) => [subject.objectives[at].name, html("b", {}, String(value))]),
+      niche.length > 0 && ["Niche", niche.join(", ")],
       rank >= 0 && ["Rank", rank + 1],
       ["Id", html("code", {}, entry.id)],
       ["Kept", kept],
       ["Evaluated", origin ? ["by peer ", peerLink(origin.peer), `, at ${moment(origin.time)}`] : "not recorded"],
       origin?.lineage && ["Lineage", ["founded by ", candidateLink(origin.lineage)]],
-      origin && ["Code", html("code", {}, origin.code)],
+      cost > 0 && ["Cost", significant(cost)],
+      origin?.code && ["Code", html("code", {}, origin.code)],
     ]),
-    html("p", { class: "actions", "data-key": "actions" },
+    !isRow && html("p", { class: "actions", "data-key": "actions" },
       html("button", { type: "button", "data-action": "weights" }, "Download weights"),
       html("button", { type: "button", "data-action": "json" }, "Download JSON"),
       html("span", { role: "status" }, saving)),
     Object.keys(metrics).length > 0 &&
       section("Metrics", facts(Object.entries(metrics).map(([name, value]) => [name, value === null ? "missing" : String(value.rawJSON ?? value)]))),
+    Object.keys(notes).length > 0 &&
+      section("Notes", Object.entries(notes).map(([name, note]) => [quiet(name), preformatted(typeof note === "string" ? note : JSON.stringify(note, null, 2))])),
     section("Ancestors", describeAncestry(entry, entries, generations)),
     section("Structure", preformatted(JSON.stringify(structure, null, 2))),
   ];
@@ -194,14 +235,15 @@ function describeCandidate(id, entries, top, generations, saving) {
 // A plain link would need the key in its address. Gives what to tell the reader.
 async function download(id, kind) {
   try {
-    const [path, name] = kind === "weights" ? [`${id}/weights`, `${id}.weights`] : [id, `${id}.json`];
+    const [path, name] = { weights: [`${id}/weights`, `${id}.weights`], files: [`${id}/files`, `${id}.tar`], json: [id, `${id}.json`] }[kind];
     const blob = await (await ask(`candidates/${path}`, WEIGHTS_TIMEOUT_MS)).blob();
     if (!blob.size) return "This candidate has no weights.";
     const link = html("a", { href: URL.createObjectURL(blob), download: name });
     link.click();
-    setTimeout(() => URL.revokeObjectURL(link.href), WEIGHTS_TIMEOUT_MS);
+    setTimeout(() => URL.revokeObjectURL(link.href), HISTORY_TIMEOUT_MS);
     return `${counted(blob.size, "byte")}.`;
   } catch (error) {
-    return `It cannot be read: ${error.message}.`;
+    if (kind === "weights" && error.message.includes("has files")) return download(id, "files");
+    return withCode(`It cannot be read: ${error.message}.`);
   }
 }

@@ -222,6 +222,8 @@ class Explorer {
       (point) => this.#figures(point),
       ({ structure }) => (structure === undefined ? [["structure", "not in this page; see evoring get"]] : leavesOf(structure)),
       ({ metrics = {} }) => (Object.keys(metrics).length ? leavesOf(metrics, "metrics") : []),
+      ({ cost }) => (cost ? leavesOf({ cost }) : []),
+      ({ notes = {} }) => (Object.keys(notes).length ? leavesOf(notes, "notes") : []),
     ];
     const rows = groups.flatMap((read) => {
       const sides = pair.map((point) => new Map(point ? read(point) : []));

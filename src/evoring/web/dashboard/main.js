@@ -63,7 +63,7 @@ function render() {
   showFailures(failures, status);
   if (panel.run) show("panel-body", describeRun(overview.value));
   if (panel.peer) show("panel-body", describePeer(panel.peer, members, status));
-  if (panel.candidate) show("panel-body", describeCandidate(panel.candidate, entries, leaders.error ? null : leaders.value, panel.generations, panel.saving));
+  if (panel.candidate) show("panel-body", describeCandidate(panel.candidate, entries, overview.value.subject, leaders.error ? null : leaders.value, panel.generations, panel.saving));
 }
 
 // An answer that was on its way during the finish must not undo it.
@@ -221,7 +221,7 @@ async function watchForTheFinish() {
   navigator.locks.request(`finish ${name}`, async () => {
     for (;;) {
       const isOver = overview.value?.status.state === "finished";
-      const answer = !isOver && (await read(`overview?wait_s=${WATCH_S}`, 1000 * WATCH_S + TIMEOUT_MS).catch(() => null));
+      const answer = !isOver && (await read(`overview?wait_s=${WATCH_S}&page=true`, 1000 * WATCH_S + TIMEOUT_MS).catch(() => null));
       if (!answer) await sleep(REFRESH_MS / 3);
       else if (answer.status.state === "finished") {
         tabs.postMessage(answer);
@@ -246,7 +246,11 @@ async function act({ target }) {
   const [{ action }, opened] = [target.dataset, panel];
   if (target.id === "close") byId("panel").close();
   else if (action === "further") await loadCandidate(opened.candidate, entries, (opened.generations += GENERATIONS), render);
-  else if (action) opened.saving = await download(opened.candidate, action);
+  else if (action) {
+    opened.saving = "Downloading…";
+    render();
+    opened.saving = await download(opened.candidate, action);
+  }
   if (action) render();
 }
 

@@ -14,9 +14,12 @@ const STATES = {
   draining: "draining",
   recovered: "just recovered",
   lost: "just lost its state",
+  slow: "slow",
+  stuck: "stuck",
   down: "down",
   silent: "no contact",
 };
+const SOURCES = { disk: "its disk", copy: "a copy" };
 const TROUBLE = Object.fromEntries(Object.keys(STATES).map((state, rank) => [state, rank]));
 
 const peerLink = (id) => html("a", { href: `#peer=${id}` }, id);
@@ -31,11 +34,13 @@ function peerLinks(ids) {
 function withStates(members, { value: { status }, error }) {
   const [down, now] = [new Set(status.down), peerNow()];
   const stateOf = ({ id, retired, role, done, outcome, started }) => {
+    const ailment = ["stuck", "slow"].find((name) => status.obstacles.some(({ kind, peers }) => kind === name && peers.includes(id)));
     if (retired) return "retired";
     if (error && status.state !== "finished") return id === status.peer ? "silent" : "unknown";
     if (down.has(id)) return "down";
     if (role !== "active") return role;
     if (done || status.state === "finished") return "done";
+    if (ailment) return ailment;
     return outcome in STATES && now - started < RECENT_S ? outcome : "up";
   };
   const hasRate = ({ id }) => !error && status.state === "running" && !down.has(id);
@@ -88,8 +93,8 @@ function lossesOf(members) {
 function showRestarts(members, status) {
   const restarted = members.filter(({ outcome }) => outcome && outcome !== "new").sort((a, b) => b.started - a.started);
   const row = (member) =>
-    [member.id, peerLink(member.id), badge(member.outcome, member.outcome), whatWasLost(member), ago(member.started)];
-  show("restarts", table({ Peer: "", Outcome: "", "What it lost": "", When: "number" }, restarted.slice(0, PEER_ROWS).map(row)));
+    [member.id, peerLink(member.id), badge(member.outcome, member.outcome), whatWasLost(member), SOURCES[member.source] ?? "–", ago(member.started)];
+  show("restarts", table({ Peer: "", Outcome: "", "What it lost": "", From: "", When: "" }, restarted.slice(0, PEER_ROWS).map(row)));
   const { former_recovered: recovered, former_lost: lost } = status;
   const present = restarted.length ? `Restarts that lost work, in the whole run: ${lossesOf(members)}.` : isOutsider(status) ? "" : "No peer has restarted.";
   const former = `Members' restarts that lost work: ${lossesOf(members)}. Former members' restarts: ${count(recovered)} went back to a saved state and ${count(lost)} lost all islands.`;
@@ -132,12 +137,13 @@ function describePeer(id, members, status) {
       member.http && ["Its dashboard", dashboardLink(member)],
       ["Evaluations", `${count(member.evaluations)}${member.per_minute === null ? "" : `, ${amount(member.per_minute)} a minute`}`],
       member.cost_s && ["An evaluation takes", `${significant(member.cost_s, 3)} s`],
+      member.recent_goodput !== null && status.state === "running" && ["Goodput in the last minute", percent(member.recent_goodput)],
       member.failures > 0 && ["Failed", `${count(member.failures)}, and ${percent(member.failing_share)} of the latest`],
       member.version && ["Version", member.version],
       member.code && ["Code", html("code", {}, member.code)],
       ["Archive room used", percent(member.archive_share)],
       ["Missing copies", count(member.missing_copies)],
-      member.outcome && ["Last start", `${member.outcome}, at ${moment(member.started)}`],
+      member.outcome && ["Last start", `${member.outcome}${member.source ? ` from ${SOURCES[member.source]}` : ""}, at ${moment(member.started)}`],
       member.outcome && member.outcome !== "new" && ["It lost", whatWasLost(member)],
       ["Restarts that lost work", lossesOf([member])],
     ]),

@@ -10,6 +10,7 @@ show(
   winner && [`The winner's ${report.subject.objectives[0].name} is `, html("b", {}, significant(winner.mean)), ` ± ${winner.standard_error.toPrecision(2)}, from ${counted(winner.repeats, "fresh repeat")}. `],
   best && [`The best ${report.subject.objectives[0].name} is `, html("b", {}, significant(best.fitness)), report.is_noisy ? ", a single draw." : "."],
 );
-show("source", `A report of run ${report.run_id}`);
+const madeAt = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "long", hourCycle: "h23" }).format(1000 * report.time);
+show("source", `A report of run ${report.run_id}, made on ${madeAt}. The run had ${report.is_finished ? "" : "not "}finished.`);
 show("obstacles", report.notes.map((note) => html("li", { class: "notice degraded" }, withCode(note))));
 new Explorer().update({ ...report, best });

@@ -112,13 +112,13 @@ function isOutsider(status) {
 
 function showFigures(status, best, members, isLive) {
   const { peers, up, margin, remaining_s: remaining, evaluations_per_minute: rate } = status;
-  const failed = `${count(status.failures)} failed${status.infeasible ? `, ${count(status.infeasible)} infeasible` : ""}${status.pruned ? `, ${count(status.pruned)} pruned` : ""}`;
+  const failed = `${count(status.failures)} failed${status.infeasible ? `, ${count(status.infeasible)} infeasible` : ""}${status.pruned ? `, ${count(status.pruned)} pruned` : ""}${status.cost ? `; cost ${significant(status.cost)}${status.stop.cost ? ` of ${significant(status.stop.cost)}` : ""}` : ""}`;
   const majority = margin < 0 ? `${count(-margin)} short of a majority` : `a majority survives ${counted(margin, "more failure")}`;
   const fullest = Math.max(0, ...members.map((member) => member.archive_share));
   const missing = status.missing_copies ? `${count(status.missing_copies)} missing` : !status.lost_entries && !status.unfound_entries && !isOutsider(status) && "none missing";
   const copies = [`${status.copies} copies of each`, missing, status.entries_at_risk && `${count(status.entries_at_risk)} in one zone only`, status.under_replicated_s > 5 && `some work has lacked copies for ${duration(status.under_replicated_s)}`, status.unfound_entries && `no copy of ${count(status.unfound_entries)} in reach`, status.lost_entries && `every copy of ${count(status.lost_entries)} lost`].filter(Boolean).join(", ");
   const age = status.counts_age_s === null ? "not counted lately" : `counted ${duration(status.counts_age_s)} ago`;
-  const left = remaining === null ? "no end foreseen" : `about ${duration(remaining)} left`;
+  const left = status.stop_reason ? "finishing" : remaining === null ? "no end foreseen" : `about ${duration(remaining)} left`;
   const [isOver, then] = [status.state === "finished", "at the last contact"];
   const throughput = isOver
     ? [status.elapsed_s ? amount((60 * status.evaluations) / status.elapsed_s) : "–", "a minute, over the whole run"]

@@ -1,0 +1,38 @@
+# Goodput in `status`
+
+## The problem
+
+Goodput could be had only from a log that the fitness function writes, so an operator could not see it. It should be within a point of that log, also under crashes, cost the hot path nothing, and make no message grow with the ring.
+
+## The design
+
+Outputs already carry their seconds. The pool adds them up by use, once for each batch. Every 2 s the peer reads that sum with the age of each running job, and gives the rest of the time to its present reason for idling. Its row has the sums of the whole run and the shares of the last minute, as 28 small integers, and the census adds those up.
+
+| Where to keep the sums across a crash | Verdict |
+|---|---|
+| In the island state | Exact for kept work, but the state is committed only when it changes, and lost work is just what it lacks. Not built |
+| In the counts of former members | They are part of the agreed config and its digest. Not built, so a member's time leaves with it |
+| In the row, which the group already keeps | Chosen. A new process counts on from its last row |
+
+That row is a second or two older than the crash. Leaving that time out would by estimate cost 6 points if a process lives 10 s, so the row is scaled to the evaluations that the restored state has. An evaluation that is under way counts as kept, or a run of hour-long trainings would show 0% for an hour.
+
+## Results
+
+Three real peers with two evaluators each, whose function sleeps and logs its own times. The cores were heavily shared.
+
+| Evaluations | Kills in a minute | The log | `status` |
+|---|---|---|---|
+| 0.8 s | 0 | 84.3% | 84.5% |
+| 0.8 s | 9 | 84.0% | 84.3% |
+| 4 s | 8 | 60.1% | 61.1% |
+| 0.1 s, every third disk wiped, before the last two changes below | 9 | 83.6% | 85.4% |
+| 50 ms | 0 | 85.0% | 86.0% |
+| 5 ms, one evaluator each | 0 | 77.3% | 82.0% |
+
+Two errors of the first version showed in the simulator, as 2 points under heavy churn. Its clock began when the evaluator was made and not at the launch. And it compared the restored count with that of the last reading, where the row had a later one.
+
+## What is left
+
+- An evaluation's seconds include evoring's own 0.4 ms around the call, on those cores. Ending them when the function returns halved that, at 5 ms from 4.1 points to 2.3. It was not kept, since the pace of breeding is tuned to the same figure.
+- Nobody knows what a peer did between its last row and its crash. If that work is rolled back, it is missing from both the lost time and the total. With every peer crashing once a minute, and 40% of them losing their disks, the simulator's `status` was 1.1 points too high.
+- A structure that two peers have both evaluated counts twice.
