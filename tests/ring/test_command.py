@@ -72,11 +72,11 @@ timeout_s = {timeout_s}
 options.space.x = {{ float = [0, 1] }}
 options.command = '''
 (setsid sleep 999 > /dev/null 2>&1 &); sleep 999 & mktemp -d > /dev/null
-if [ {{x}} = 0.123 ]; then echo stuck; touch hangs; wait; fi; echo {{x}}'''
+if [ {{x}} = 0.123 ]; then echo stuck; : > hangs; wait; fi; echo {{x}}'''
 """
 
 
-@pytest.mark.parametrize("end", ["timeout", "worker", "peer", "launcher and peer"])
+@pytest.mark.parametrize("end", ["timeout", "worker", "notice", "peer", "launcher and peer"])
 def test_no_process_or_folder_outlasts_its_evaluation(tmp_path, temporary, launch, end):
     (project := tmp_path / "project").mkdir()
     (project / "search.toml").write_text(LINGERS.format(timeout_s=3 if end == "timeout" else 600))
@@ -85,9 +85,9 @@ def test_no_process_or_folder_outlasts_its_evaluation(tmp_path, temporary, launc
     client = launch("submit", '{"x": 0.123}', dir=tmp_path / "ring")
     folder = until(lambda: next(temporary.glob("*/work/hangs"), None), "an evaluation to hang").parents[1]
     assert sorted(working_in(temporary)) == sorted(working_in(folder)) or end == "timeout"
-    if end == "worker":
+    if end in ("worker", "notice"):
         shell = next(pid for pid in working_in(folder) if Path(f"/proc/{pid}/comm").read_text() == "sh\n")
-        os.kill(os.getpgid(shell), signal.SIGKILL)
+        os.killpg(os.getpgid(shell), signal.SIGTERM) if end == "notice" else os.kill(os.getpgid(shell), signal.SIGKILL)
     elif end != "timeout":
         if end == "launcher and peer":  # a peer goes on without its launcher
             launcher.kill()
@@ -99,3 +99,4 @@ def test_no_process_or_folder_outlasts_its_evaluation(tmp_path, temporary, launc
     launcher.kill()
     launcher.kill_peers()
     until(lambda: is_clear(temporary), "all to go")
+    assert not (tmp_path / "ring/peer-0/failed").exists()

@@ -301,6 +301,10 @@ def note_signal(*_: object) -> None:
         _worker.was_signalled = True
 
 
+def was_signalled() -> bool:
+    return bool(_worker and _worker.was_signalled)
+
+
 def share_the_seed(pair: str) -> None:
     """With other evaluations that give this name, until it is taken back with an empty one. No repeat does."""
     if _worker:

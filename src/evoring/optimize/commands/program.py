@@ -14,7 +14,7 @@ import msgspec
 
 from evoring.evaluate.problem import ProgramFailed
 from evoring.evaluate.project.contents import file_clock_ns
-from evoring.evaluate.trial import trial
+from evoring.evaluate.trial import trial, was_signalled
 from evoring.evaluate.workers.server import ending_new_orphans
 from evoring.model.candidate import Result
 from evoring.model.errors import InvalidInput
@@ -74,7 +74,8 @@ class Program:
                 return self._figures.read(work, folder / "stdout")
             except Unreadable as reason:
                 log = "".join((*_last_words(folder, began_ns), *self._template.doubts()))
-                raise ProgramFailed(str(reason), log + folders.keep(folder)) from None
+                kept = "" if was_signalled() else folders.keep(folder)  # Slurm's notice ends the program too
+                raise ProgramFailed(str(reason), log + kept) from None
 
 
 def _run(arguments: list[str], variables: dict[str, str], folder: Path) -> None:
