@@ -155,7 +155,9 @@ def race(method: str, seed: int, cores: Sequence[int], machines: int, limit_s: f
     return next((at for (at, _), each in zip(found, returns, strict=True) if each >= TARGET), math.inf)
 
 
-def main(*methods: str, cores: int = 4, machines: int = 1, seeds: int = 5, limit_s: float = 75) -> None:
+def main(
+    *methods: str, cores: int = 4, machines: int = 1, seeds: int = 5, first_seed: int = 0, limit_s: float = 75
+) -> None:
     """A method is plain, seeded or unseeded. As many seeds run at once as there are cores for."""
     every = sorted(os.sched_getaffinity(0))
     places = [every[at : at + cores] for at in range(0, len(every) - cores + 1, cores)]
@@ -163,7 +165,7 @@ def main(*methods: str, cores: int = 4, machines: int = 1, seeds: int = 5, limit
         seconds = list[float]()
         while (first := len(seconds)) < seeds:
             with ProcessPoolExecutor(len(places)) as pool:
-                cases = zip(range(first, seeds), places, strict=False)
+                cases = zip(range(first_seed + first, first_seed + seeds), places, strict=False)
                 seconds += [
                     each.result() for each in [pool.submit(race, method, *case, machines, limit_s) for case in cases]
                 ]

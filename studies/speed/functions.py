@@ -2,20 +2,26 @@
 
 free      evaluations a second of a free function of 10 floats, on 8 workers
 batch     the same for a vectorised function of 100 floats, in batches of 1,000, on 4 workers
+weights   how busy all cores are with 100,000 noisy weights and 50 ms of work, and the memory of the peer
 first     seconds from the call to the first evaluation
 targets   seconds to a target, on 8 workers, for some functions of 10 floats
 """
 
 import math
 import os
+import random
+import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 import evoring
+from evoring.host.resources import peak_memory
 
 DURATION_S = 10
 TEN = [evoring.Float(-5, 5)] * 10
@@ -61,6 +67,27 @@ def batch() -> str:
     return rate(*search(lambda x: ((np.asarray(x) - 1) ** 2).sum(-1), space, 4, duration_s=DURATION_S, **options))
 
 
+def weights() -> str:
+    def loss(x: Any) -> float:
+        began = time.thread_time()
+        while time.thread_time() < began + 0.05:
+            pass
+        return float(((x - 1) ** 2).mean()) + random.random() / 1000
+
+    def note_the_memory() -> None:
+        peaks.append(peak_memory(int(subprocess.check_output(["pgrep", "-of", f"evoring peer .*{dir}"]))))
+
+    peaks, cores = list[int](), len(CORES)
+    os.sched_setaffinity(0, CORES)
+    with tempfile.TemporaryDirectory() as dir:
+        threading.Timer(2 * DURATION_S, note_the_memory).start()
+        space, seconds = evoring.Array(100_000), 2 * DURATION_S
+        rows = evoring.minimize(loss, space, dir=dir, noisy=True, progress=False, duration_s=seconds).history()
+    rows = rows[rows.purpose == "search"]
+    span_s = rows.time.max() - rows.time.min() + 0.05
+    return f"{0.05 * len(rows) / cores / span_s:.1%} of {cores} cores in the search, peer {max(peaks) / 1e6:.0f} MB"
+
+
 def first() -> str:
     with tempfile.TemporaryDirectory() as folder:
 
@@ -84,4 +111,4 @@ def targets() -> str:
 
 if __name__ == "__main__":
     for name in sys.argv[1:]:
-        print(f"{name}: {({'free': free, 'batch': batch, 'first': first, 'targets': targets})[name]()}", flush=True)
+        print(f"{name}: {globals()[name]()}", flush=True)

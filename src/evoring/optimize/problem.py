@@ -58,7 +58,7 @@ class FunctionProblem:
         self._space = _named(space)
         self._encoding = Encoding(self._space)
         self._thrift: Thrift | None = None  # unless evaluations are counted, and so every child is worth a model
-        self._broods: dict[str, list[Structure]] = {}  # by the id of an island's best
+        self._broods: dict[str, Iterator[Structure]] = {}  # by the id of an island's best
         self._operators = TradeOffs(self._encoding.axes)
         self._signs: tuple[float, ...] = ()
         self._sign = -1.0
@@ -111,8 +111,8 @@ class FunctionProblem:
         if point := self._from_rungs(rng):
             return self._encoding.decode(point)
         is_plain = self._thrift and len(parents) > 2 and not self._thrift.wants_the_model
-        if is_plain and (brood := self._broods.get(parents[2].id)):
-            return brood.pop()
+        for child in self._broods.get(parents[2].id, ()) if is_plain else ():
+            return child
         members = parents[2:] or parents  # the best first
         if (members[0].objectives or members[0].niche) and not members[0].violation:
             return self._encoding.decode(self._trade_off(parents, np.random.default_rng(rng.getrandbits(64))).tolist())
@@ -120,7 +120,7 @@ class FunctionProblem:
         if self._thrift and not members[0].violation:
             self._thrift.note_losses(losses if losses[0] == -self._sign * members[0].fitness else -losses)
         if is_plain:
-            return self._new_brood(members[0].id, points, rng).pop()
+            return next(self._new_brood(members[0].id, points, rng))
         slot = int(os.environ.get(SLOT, 0)) % len(self._children)
         is_early = max(len(members), self._children[slot]) < EARLY_MEMBERS
         self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
@@ -128,15 +128,15 @@ class FunctionProblem:
         generator = np.random.default_rng(rng.getrandbits(64))
         return self._encoding.decode(operator(points, losses, generator).tolist())
 
-    def _new_brood(self, best: str, members: Array, rng: Random) -> list[Structure]:
+    def _new_brood(self, best: str, members: Array, rng: Random) -> Iterator[Structure]:
         points, root = self._operators.brood(members, np.random.default_rng(rng.getrandbits(64))), self._encoding.root
         if len(self._broods) > BROODS:
             self._broods.clear()
         if isinstance(root, SmallArray):
             rows = (root.from_unit(points) + 0.0).astype(DOUBLE)
-            self._broods[best] = [binascii.b2a_base64(each, newline=False).decode() for each in rows]
+            self._broods[best] = (binascii.b2a_base64(each, newline=False).decode() for each in rows)
         else:
-            self._broods[best] = list(map(root.decode, points.tolist()))
+            self._broods[best] = map(root.decode, points.tolist())
         return self._broods[best]
 
     def _mutant(self, large: LargeArrays, parent: Candidate, rng: Random) -> Structure:

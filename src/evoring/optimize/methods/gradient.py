@@ -21,6 +21,7 @@ KIND = "gradient"
 LEAST_SCORES, MOST_SCORES_FOR_SIZE, NUMBERS_PER_SCORE = 32, 256, 1000  # in a generation
 RATE, LONGEST_STEP = 4.0, 1.0  # of the mean, in spreads
 DECAY_PER_NUMBER = 2  # results, after which a noisy search's steps have shrunk by the root of two
+AVERAGED_SHARE = 1 / 16  # of the results
 NUMBERS_PER_STALE = 64  # for each sample that may be under way
 PATIENCE = 8  # generations, for the other of a pair
 WINDOW_GENERATIONS, MOST_GENERATIONS, NUMBERS_PER_RESULT = 8, 256, 4  # in a window
@@ -54,6 +55,7 @@ class State(msgspec.Struct, array_like=True):
     best_mean: float | None = None
     best_at: int = 0  # results
     idle: int = 0  # windows since then
+    average: tuple[bytes, bytes] | None = None  # of the latest means, likewise. Where there is one, it is the centre
 
 
 class Gradient(Distribution):
@@ -85,7 +87,7 @@ class Gradient(Distribution):
         state, number = self._state_of(generation), 0 if draw.turn < 0 else 2 * (draw.salt + 1) + draw.turn
         if self._large:
             self._large.recipe = Recipe(generation.id, number)
-        point = np.frombuffer(state.point)
+        point = np.frombuffer(state.average[0] if state.average and not number else state.point)
         if number and len(point):
             point = (point + _side(number) * state.spread * self._scale * self._normal(number >> 1)).clip(0, 1)
         return Sample(
@@ -98,7 +100,7 @@ class Gradient(Distribution):
         assert self._large
         state = self._state_of(generation)
         if not number:
-            return state.weights
+            return state.average[1] if state.average else state.weights
         step = self._signs(number >> 1) * self._large.scale
         step *= _side(number) * state.spread
         step += np.frombuffer(state.weights, SINGLE)
@@ -163,6 +165,15 @@ class Gradient(Distribution):
                 step += gain * self._signs(pair)
             state.weights = large.clipped(np.frombuffer(state.weights, SINGLE) + large.scale * step).tobytes()
         state.results += results
+        if self.is_noisy and state.results > DECAY_PER_NUMBER * self._numbers:
+            self._average(state, min(1.0, results / (AVERAGED_SHARE * state.results)))
+
+    def _average(self, state: State, weight: float) -> None:
+        """By then the mean mostly jitters, and its average is nearer to the optimum."""
+        point, weights = state.average or (state.point, state.weights)
+        small = (1 - weight) * np.frombuffer(point) + weight * np.frombuffer(state.point)
+        large = (1 - weight) * np.frombuffer(weights, SINGLE) + weight * np.frombuffer(state.weights, SINGLE)
+        state.average = small.clip(0, 1).tobytes(), self._large.clipped(large).tobytes() if self._large else b""
 
     def _has_ended(self, state: State, pairs: list[tuple[Score, Score]]) -> bool:
         """Whether the attempt has stopped improving. Without noise, it first looks ever closer."""

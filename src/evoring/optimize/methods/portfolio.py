@@ -3,7 +3,10 @@
 It moves the continuous axes that the best member uses, and keeps that member's other values. It needs many steps one
 after another, so beside the islands it takes part only once every core has had many results, and there is one for each
 entry of its covariance. A sample's tag is its point, after the numbers of its run and its generation.
-See journal/cma-es.md.
+
+If evaluations are nearly free, only the number of generations a second matters. It is then
+*plain*: it has no model, and draws each large generation at once. The islands have the time until the next.
+See journal/cma-es.md and journal/budgets-of-time.md.
 """
 
 import math
@@ -14,6 +17,7 @@ from typing import Any
 import msgspec
 import numpy as np
 from msgspec.msgpack import Ext
+from msgspec.structs import replace
 from numpy.random import Generator
 
 from evoring.model.candidate import Candidate
@@ -21,6 +25,7 @@ from evoring.model.generations import Advance, Distribution, Draw, Sample, Score
 from evoring.optimize.methods.choice import CMA_AXES, continuous_axes
 from evoring.optimize.methods.strategy import Strategy, Told, cma_class
 from evoring.optimize.methods.surrogate import Array
+from evoring.optimize.methods.thrift import DEAR_S
 from evoring.optimize.spaces.encoding import Encoding
 
 KIND = "cma"
@@ -34,7 +39,9 @@ CENTRE_MEMBERS, MEMBERS = 8, 96
 DOUBLINGS = 5  # of the generation's size, before it is small again
 PATIENCE = 30  # results for each sample that a generation waits for
 LARGEST_SIZE = 64  # of a first generation. More cores only select harder, as a larger one lets the spread grow
-FREE_S, FREE_SHARE = 0.0005, 0.2  # an evaluation that is worth less earns back little of a sample's cost
+PLAIN_SHARE = 0.05  # beyond a generation, in place of samples that were lost
+PLAIN_AHEAD = 4  # children under way for each core, at least
+PLAIN_QUEUE = 16  # times the patience, as the first samples wait behind the islands' long queue
 _NUMBERS = struct.Struct("<II")
 _ARRAY, _CMA = 0, 1
 
@@ -97,8 +104,8 @@ class Portfolio(Distribution):
         is_overdue = False
         if strategy := state.strategy:
             before = strategy.best
-            is_overdue = asked.evaluations >= state.results + PATIENCE * max(strategy.size, asked.cores)
-            if (lacking := strategy.advance(told, rng)) and not is_overdue:
+            is_overdue = asked.evaluations >= _due(state, strategy, asked)
+            if (lacking := strategy.advance(told, rng, not _is_plain(asked))) and not is_overdue:
                 terms = self._terms(state, strategy, asked, len(asked.scores) + lacking)
                 return Step(b"", terms, list(range(len(asked.scores))))
             state.pursuit.spend(len(told), self._memory(asked))
@@ -106,7 +113,7 @@ class Portfolio(Distribution):
             is_overdue &= bool(lacking)
         self._credit(state, members, len(told), asked)
         if not strategy or is_overdue or strategy.has_ended:
-            self._restart(state, members, asked.cores, rng)
+            self._restart(state, members, asked, rng)
         if not state.strategy:
             return self._resting(state, asked.evaluations + START_PER_CORE * asked.cores)
         return Step(_encode(state), self._terms(state, state.strategy, asked, state.strategy.judge_at))
@@ -121,9 +128,12 @@ class Portfolio(Distribution):
             share = max(share, FAIR_SHARE)
         if state.runs == 1:
             share = max(share, SHARE_PER_SAVING * strategy.saving)
-        share = min(max(share, LEAST_SHARE), MOST_SHARE) if asked.worth_s >= FREE_S else FREE_SHARE
-        due = state.results + PATIENCE * max(strategy.size, asked.cores)
-        return Terms(KIND, scores, 1.0 if self._is_alone else share, merit=_merit(state), due=due, members=MEMBERS)
+        share = 1.0 if self._is_alone else min(max(share, LEAST_SHARE), MOST_SHARE)
+        terms = Terms(KIND, scores, share, merit=_merit(state), due=_due(state, strategy, asked), members=MEMBERS)
+        if not _is_plain(asked):
+            return terms
+        ahead = max(strategy.size, PLAIN_AHEAD * asked.cores)
+        return replace(terms, share=1.0 if self._is_alone else PLAIN_SHARE, burst=strategy.size, ahead=ahead)
 
     def _memory(self, asked: Advance) -> int:
         return max(MEMORY_PER_AXIS * len(self._continuous), MEMORY_PER_CORE * asked.cores)
@@ -140,7 +150,7 @@ class Portfolio(Distribution):
             finder.gain += (state.best - best) / (max(losses[len(losses) // 2], state.best) - best)
         state.best = min(state.best, best)
 
-    def _restart(self, state: State, members: Sequence[Candidate], cores: int, rng: Generator) -> None:
+    def _restart(self, state: State, members: Sequence[Candidate], asked: Advance, rng: Generator) -> None:
         """The first run starts among the best members. Later ones start anywhere, with ever larger generations."""
         structures = [each.structure for each in members[:CENTRE_MEMBERS]]
         structures = structures or [self._encoding.decode([0.5] * len(self._continuous))]
@@ -148,11 +158,20 @@ class Portfolio(Distribution):
         free = self._continuous & ~np.isnan(points[0])
         state.strategy, state.base, state.pursuit = None, points[0], Credit()
         if (axes := int(free.sum())) in CMA_AXES:
-            size = max(int(6 + 4.5 * math.log(axes)), min(cores, LARGEST_SIZE)) * 2 ** (state.runs % DOUBLINGS)
+            least = LARGEST_SIZE if _is_plain(asked) else min(asked.cores, LARGEST_SIZE)
+            size = max(int(6 + 4.5 * math.log(axes)), least) * 2 ** (state.runs % DOUBLINGS)
             mean = rng.uniform(0.3, 0.7, axes) if state.runs else np.nanmean(points[:, free], 0)
             spread = LATER_SPREAD if state.runs or not members else FIRST_SPREAD
             state.strategy = Strategy.start(mean, spread, size, rng)
             state.runs += 1
+
+
+def _is_plain(asked: Advance) -> bool:
+    return asked.worth_s < DEAR_S
+
+
+def _due(state: State, strategy: Strategy, asked: Advance) -> int:
+    return state.results + PATIENCE * max(strategy.size, asked.cores * (PLAIN_QUEUE if _is_plain(asked) else 1))
 
 
 def _told(state: State, score: Score) -> Told | None:

@@ -6,9 +6,9 @@ this is plain CMA-ES. Results may come late, in any order, or never. Late ones a
 """
 
 import functools
-import importlib
 import math
 import os
+import runpy
 import sys
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
@@ -37,18 +37,9 @@ OUTSIDE_PENALTY = 0.1  # in shares of the ranking, for one standard deviation be
 
 @functools.cache
 def cma_class() -> Any:
-    """It imports scipy if that is installed, which small searches need not wait for.
-
-    The user may have a `cmaes` of their own, which stays theirs.
-    """
-    path, theirs = sys.path[:], sys.modules.pop("cmaes", None)
-    sys.path.sort(key=lambda folder: not (is_installed(folder) or os.path.isfile(f"{folder}/cmaes/_cma.py")))
-    try:
-        return importlib.import_module("cmaes").CMA
-    finally:
-        sys.path[:] = path
-        sys.modules.pop("cmaes", None)
-        sys.modules.update({"cmaes": theirs} if theirs else {})
+    """From its own file, as the package takes a second to import scipy, and the user may have a `cmaes` too."""
+    folders = sorted(sys.path, key=lambda folder: not is_installed(folder))
+    return runpy.run_path(next(filter(os.path.isfile, (f"{each}/cmaes/_cma.py" for each in folders))))["CMA"]
 
 
 class Told(NamedTuple):
@@ -99,7 +90,7 @@ class Strategy(msgspec.Struct):
             self.cma.mean + directions @ (np.random.default_rng(seed).standard_normal(len(lengths)) * lengths)
         )
 
-    def advance(self, results: Sequence[Told], rng: Generator) -> int:
+    def advance(self, results: Sequence[Told], rng: Generator, has_a_model: bool = True) -> int:
         """To the next generation, with all results since this one began. Or else gives how many more it needs."""
         count, size = sum(not each.age for each in results), self.size
         usable = [each for each in results if each.age <= OLDEST]
@@ -107,7 +98,7 @@ class Strategy(msgspec.Struct):
         if lacking and (count < self.judge_at or self.judge_at >= size):
             return lacking if self.judge_at >= size else min(lacking, self.judge_at - count)
         self._note(results)
-        model, agreement = self._fit()
+        model, agreement = self._fit(has_a_model)
         is_good, is_poor = agreement >= GOOD_AGREEMENT, agreement < POOR_AGREEMENT
         if lacking and not is_good:
             return lacking if is_poor else min(lacking, count)
@@ -160,13 +151,13 @@ class Strategy(msgspec.Struct):
             some[:] = (basis * np.sign(np.diag(triangle)) * np.linalg.norm(some, axis=1)).T
         return np.asarray(self.cma.mean + steps * lengths @ directions.T)
 
-    def _fit(self) -> tuple[Callable[[Array], Array], float]:
+    def _fit(self, has_a_model: bool) -> tuple[Callable[[Array], Array], float]:
         """A model, and how well it ranks the latest results when each is left out.
 
         It interpolates with a Matérn 5/2 kernel, in the coordinates that make the distribution round. Only ranks
         matter, so it takes whichever of four increasing functions of the losses it ranks best.
         """
-        if len(self.losses) < self.points.shape[1] + 2 or not np.ptp(self.losses):
+        if not has_a_model or len(self.losses) < self.points.shape[1] + 2 or not np.ptp(self.losses):
             return lambda points: np.zeros(len(points)), 0.0
         (directions, lengths), centre = self._shape(), self.cma.mean.clip(0, 1)
         whiten = directions / lengths

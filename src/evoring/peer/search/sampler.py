@@ -57,9 +57,10 @@ class Sampler:
 
     def ahead(self) -> int:
         """How many children this peer may have under way, or 0 if the generation does not say."""
-        if (held := self._held) is None or not held.header.terms.ahead:
-            return 0
-        return math.ceil(held.header.terms.ahead * self._ctx.place.capacity / self.cores)
+        return self._part_of(held.header.terms.ahead) if (held := self._held) else 0
+
+    def _part_of(self, count: int) -> int:
+        return math.ceil(count * self._ctx.place.capacity / self.cores) if count else 0
 
     @property
     def cores(self) -> int:
@@ -73,7 +74,8 @@ class Sampler:
         if (held := self._held) is None or not held.header.terms.share:
             return []
         share, random = held.header.terms.share, self._ctx.rng.random
-        return [self._next(held) for _ in range(children) if share >= 1 or random() < share]
+        first = self._part_of(held.header.terms.burst) - (self._draw.turn if self._source is held else 0)
+        return [self._next(held) for at in range(children) if at < first or share >= 1 or random() < share]
 
     @property
     def _between_centres(self) -> float:

@@ -1,0 +1,40 @@
+"""OpenAI-ES with noise."""
+
+from random import Random
+
+import pytest
+
+from evoring import Array, FunctionProblem
+from evoring.model.generations import Draw, Score
+from evoring.model.search import ProblemSettings
+from evoring.optimize.methods import gradient
+from studies.optimize.operators import Owner
+
+
+def loss_of_the_centre(function, space, evaluations, noise):
+    """`noise(pair)` is added to each score."""
+    (problem := FunctionProblem(function, space)).use_settings(ProblemSettings(direction="minimize", noisy=True))
+    owner = Owner(problem.distribution, 1, Random(1))
+    for at in range(evaluations):
+        owner.advance(list, 0)
+        loss = problem.evaluate((sample := owner.sample()).structure, [owner.generation]).fitness
+        owner.scores.append(Score(0, sample.tag, noise(at // 2) - loss, 0))
+    centre = problem.distribution.sample(owner.generation, Draw(-1, 0))
+    return problem.evaluate(centre.structure, [owner.generation]).fitness
+
+
+def test_noise_that_a_pair_shares_does_not_shorten_the_steps():
+    slope = lambda x: float(x.mean()), Array(1200, start=0, scale=1), 640  # noqa: E731
+    calm, shaken = loss_of_the_centre(*slope, lambda pair: 0), loss_of_the_centre(*slope, lambda pair: 100 * pair)
+    assert shaken < 0.7 * calm < 0
+
+
+@pytest.mark.parametrize("size", [500, 1100], ids=["small", "large"])
+def test_the_centre_of_a_long_search_is_nearer_than_its_jittering_mean(size, monkeypatch):
+    def loss():
+        noise, bowl = Random(0), lambda x: float(x @ x)
+        return loss_of_the_centre(bowl, Array(size, start=0.3, scale=0.1), 12 * size, lambda _: noise.gauss(0, 0.01))
+
+    averaged = loss()
+    monkeypatch.setattr(gradient, "AVERAGED_SHARE", 1e-9)
+    assert averaged < 0.8 * loss()
