@@ -1,5 +1,6 @@
-"""OpenAI-ES with noise."""
+"""OpenAI-ES, with noise and failures."""
 
+import math
 from random import Random
 
 import pytest
@@ -38,3 +39,14 @@ def test_the_centre_of_a_long_search_is_nearer_than_its_jittering_mean(size, mon
     averaged = loss()
     monkeypatch.setattr(gradient, "AVERAGED_SHARE", 1e-9)
     assert averaged < 0.8 * loss()
+
+
+@pytest.mark.parametrize(("scores_at_first", "begins_anew"), [(0, True), (100, False)])
+def test_an_attempt_whose_samples_all_fail_begins_anew_unless_it_has_worked(scores_at_first, begins_anew):
+    (problem := FunctionProblem(sum, Array(1200, start=0))).use_settings(ProblemSettings())
+    owner, attempts = Owner(problem.distribution, 1, Random(1)), set()
+    for at in range(1000):
+        owner.advance(list, 0)
+        attempts.add((tag := owner.sample().tag)[8])
+        owner.scores.append(Score(0, tag, at, 0) if at < scores_at_first else Score(0, tag, -math.inf, math.inf))
+    assert (len(attempts) > 1) == begins_anew

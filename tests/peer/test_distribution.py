@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from evoring import Array, FunctionProblem
 from evoring.model.generations import Generation, Step, Terms
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
+from evoring.optimize.methods.strategy import Strategy
 from evoring.peer.rpc.hubs import Hub, usual_hub
 from evoring.proving.faults import Kill, Partition, PowerLoss
 from tests.peer.fixtures.winner import last_status
@@ -123,3 +124,17 @@ def test_an_owner_whose_evaluator_does_not_answer_passes_the_scores_on(owner):
 
     search = Watched(look=lose_its_orders)
     assert min(search.steps(22)) > max(search.steps(16)) + 10
+
+
+def test_a_free_function_has_whole_generations_of_cma_es_in_time_and_the_islands_between_them(monkeypatch):
+    told, advance = [], Strategy.advance
+    monkeypatch.setattr(Strategy, "advance", lambda own, some, *rest: told.append(some) or advance(own, some, *rest))
+    scenario = calm(1, IslandSettings(1, 8), ArchiveSettings(size=8), StopRules(target_fitness=1e-6), duration_s=20.0)
+    scenario = replace(
+        scenario, search=replace(scenario.search, problem=replace(scenario.problem, direction="minimize"))
+    )
+    problem = FunctionProblem(lambda x: float(np.abs(np.cumsum(x) - 1) @ 3.0 ** np.arange(5)), Array(5, -5, 5))
+    problem.use_settings(scenario.problem)
+    run = watch(replace(scenario, workload=replace(scenario.workload, cost_s=1e-4)), problem=problem)
+    timely = [sum(not each.age for each in some) for some in told]
+    assert run.best.fitness <= 1e-6 and np.median(timely) >= 0.9 * 64

@@ -29,7 +29,7 @@ ERRORS = 3  # standard errors by which a window must beat the best
 FLAT_SHARE = 0.8  # of the pairs. If more tie, there is nothing to follow
 IDLE_WINDOWS, PATIENCE_FACTOR = 8, 4  # a noisy attempt ends once it has lasted so many times as long as it has gained
 GROWTH, LEAST_SPREAD = 1.2, 2**-20  # without noise
-SPREADS = 1.0, 2.0, 1.0, 0.5  # of the attempts, in turn
+SPREADS = 1.0, 2.0, 1.0, 0.5, 4.0, 1.0, 0.25, 16.0, 1.0, 0.0625  # of the attempts, in turn
 KEPT_MERIT = 0.7
 
 
@@ -178,8 +178,9 @@ class Gradient(Distribution):
     def _has_ended(self, state: State, pairs: list[tuple[Score, Score]]) -> bool:
         """Whether the attempt has stopped improving. Without noise, it first looks ever closer."""
         window, scores = state.window, [each.score for pair in pairs for each in pair if not each.violation]
-        if not scores:
-            return False
+        if not scores:  # an attempt that has had none, not even with a violation to follow, cannot move
+            is_hopeless = all(each.violation == math.inf for pair in pairs for each in pair)
+            return is_hopeless and state.merit is None and state.results >= WINDOW_GENERATIONS * LEAST_SCORES
         window.medians.append(median := sorted(scores)[len(scores) // 2])
         window.pairs += len(pairs)
         window.ties += sum(one.score == other.score > -math.inf for one, other in pairs)

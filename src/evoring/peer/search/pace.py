@@ -131,4 +131,6 @@ class Pace:
         return max(1, int(SHARED_S / self._breeding_s[True])) if self.cost_s < ORDER_S else 1
 
     def _order_s(self, room: float) -> float:
-        return min(ORDER_S, room * self.cost_s / (ORDERS_AHEAD * self.slots))
+        """The queue of a distribution or a free function is short, and an order for each child would swamp the peer."""
+        least_s = SHARED_S if self.samples_ahead() or self._has_dropped_its_model(self.cost_s) else 0.0
+        return min(ORDER_S, max(least_s, room * self.cost_s / (ORDERS_AHEAD * self.slots)))
