@@ -25,7 +25,7 @@ def loss_of_the_centre(function, space, evaluations, noise):
 
 
 def test_noise_that_a_pair_shares_does_not_shorten_the_steps():
-    slope = lambda x: float(x.mean()), Array(1200, start=0, scale=1), 640  # noqa: E731
+    slope = lambda x: float(x.mean()), Array(1200, start=0, scale=1), 640
     calm, shaken = loss_of_the_centre(*slope, lambda pair: 0), loss_of_the_centre(*slope, lambda pair: 100 * pair)
     assert shaken < 0.7 * calm < 0
 

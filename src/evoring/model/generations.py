@@ -13,7 +13,7 @@ import msgspec
 from msgspec.msgpack import Decoder
 
 from evoring.model.candidate import ID_BYTES, Candidate, Origin, Result, Structure, structure_id
-from evoring.model.record import Record, seal
+from evoring.model.record import Bundle, Record, seal
 
 QUESTION = bytes(ID_BYTES)  # the id of each
 CENTRE = b"centre"  # the tag of the distribution's own best guess
@@ -135,6 +135,18 @@ class Generation(NamedTuple):
 
     def beats(self, other: "Generation | None") -> bool:
         return other is None or self.header.beats(other.header)
+
+
+class Centre(NamedTuple):
+    record: Record
+    merit: float | None  # of the distribution, at that time
+
+    @property
+    def bundle(self) -> Bundle | None:
+        return self.record.bundle
+
+    def outdoes(self, merit: float | None) -> bool:
+        return self.merit is not None and (merit is None or self.merit > merit)
 
 
 def best_of(*records: Record | None) -> Record | None:

@@ -21,6 +21,7 @@ AHEAD_JOBS = 2  # for the whole peer
 MAX_AHEAD_JOBS = 256  # for each evaluator
 MAX_AHEAD_BYTES = 2_000_000  # of structures, which travel in every manifest
 BREEDING_AHEAD_S = 0.5  # for each evaluator. Breeding goes first, so more would keep the children from being evaluated
+SAMPLES_QUEUE_S, SAMPLES_QUEUED = 0.02, 2  # for each evaluator, or it would wait for the peer; and at most
 LOW_S = 0.4
 SLOW_S = 0.25
 STALE_SHARE = 0.25  # of an island, that may be replaced while a quick child is under way
@@ -83,7 +84,8 @@ class Pace:
             return max(min(self.batch * (slots + 1), BATCHES_BYTES // self.structure_bytes), 2 * slots)
         if samples := self.samples_ahead():
             most = slots + math.ceil(slots * min(LOW_S / self._evaluation_s[True], MAX_AHEAD_JOBS))
-            return max(min(samples, most), slots + max(AHEAD_JOBS, slots // 4))
+            spare = int(slots * min(SAMPLES_QUEUE_S / self._evaluation_s[True], SAMPLES_QUEUED))
+            return max(min(samples, most), slots + max(AHEAD_JOBS, slots // 4, spare))
         if cost_s >= SLOW_S and (self._ctx.health.is_swamped or self._islands.every_result_counts):
             return slots
         jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS))

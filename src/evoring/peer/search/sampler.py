@@ -6,10 +6,8 @@ A sample is a child like any other, whose one parent is its generation. It needs
 import bisect
 import math
 from collections.abc import Callable, Iterable
-from typing import NamedTuple
 
-from evoring.model.generations import CENTRE, QUESTION, Draw, Generation, decode_sample, question
-from evoring.model.record import Bundle, Record
+from evoring.model.generations import CENTRE, QUESTION, Centre, Draw, Generation, decode_sample, question
 from evoring.peer.context import Context
 from evoring.peer.orders import WITHDRAWN, Evaluated, Failed, Output, Parents
 from evoring.peer.search.child import Child
@@ -18,18 +16,6 @@ from evoring.peer.search.state import State
 CENTRE_EVERY, CENTRE_GROWTH = 32, 0.02  # the ring's samples between two centres; and as a share of all its results
 
 Scored = tuple[int, int, bytes, float, float]  # its generation's author and step, its tag, score and violation
-
-
-class Centre(NamedTuple):
-    record: Record
-    merit: float | None  # of the distribution, at that time
-
-    @property
-    def bundle(self) -> Bundle | None:
-        return self.record.bundle
-
-    def outdoes(self, merit: float | None) -> bool:
-        return self.merit is not None and (merit is None or self.merit > merit)
 
 
 class Sampler:

@@ -16,6 +16,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from evoring.model.errors import NotFound, Unsure
+from evoring.model.generations import Centre
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.lookup import Lookup
 from evoring.peer.archive.poll import LeaderPoll
@@ -24,7 +25,6 @@ from evoring.peer.consensus.register import Register
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.context import Context
 from evoring.peer.rpc.hubs import Hub, usual_hub
-from evoring.peer.search.sampler import Centre
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, now
 from evoring.peer.winner import budget
