@@ -70,17 +70,10 @@ class Sample(msgspec.Struct):
             for row in rng.sample(rows, min(share, len(rows))):
                 self.drawn += 1
                 if row.fitness is not None and row.outcome == "ok" and row.purpose != "check" and not row.violation:
-                    fields = (
-                        row.objectives,
-                        row.niche,
-                        row.structure_json.copy(),
-                        row.metrics,
-                        row.time,
-                        row.cost,
-                        row.notes,
-                    )
-                    self.points.append(Point(row.id, row.fitness, *fields))
-                    if (room_bytes := room_bytes - len(msgspec.json.encode(fields))) < 0:
+                    paid: dict[str, Any] = {"cost": row.cost, "notes": row.notes} if row.cost or row.notes else {}
+                    fields = row.objectives, row.niche, row.structure_json.copy(), row.metrics, row.time
+                    self.points.append(Point(row.id, row.fitness, *fields, **paid))
+                    if (room_bytes := room_bytes - len(msgspec.json.encode((fields, paid)))) < 0:
                         break
             yield
 

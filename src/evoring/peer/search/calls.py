@@ -23,7 +23,8 @@ from evoring.peer.search.state import State
 from evoring.peer.waiting import AutoResetEvent, now
 
 SHOWN = 8  # failures, and elites
-TIMED = 64  # calls
+TIMED, LEAST_TIMED = 64, 8  # calls
+FIRST_CALL_S = 10.0  # until one has been timed
 LEAST_NEW_SHARE = 0.1
 LONGEST_REST_S = 60.0
 
@@ -50,6 +51,7 @@ class Calls:
         self._has_looked = False
         self._failures: defaultdict[int, deque[FailedChild]] = defaultdict(lambda: deque(maxlen=SHOWN))
         self._seconds: deque[float] = deque(maxlen=TIMED)
+        self._ended: deque[float] = deque(maxlen=TIMED)
         self._new_share = 1.0  # of recent answers
         self._refusals = 0  # in a row
 
@@ -79,11 +81,18 @@ class Calls:
 
     def free(self) -> int:
         """How many more may begin. None do whose children would be too late for the run's duration."""
-        usual_s = sorted(self._seconds)[len(self._seconds) * 3 // 4] if self._seconds else 0.0
-        queued_s = max(0, len(self._state.children) - self._pace.slots) * self._pace.bred_cost_s / self._pace.slots
-        if not self._has_looked or usual_s + queued_s >= self.left_s():
+        pace, before_it = self._pace, len(self._state.children) + self._new_share * len(self.open)
+        queued_s = (before_it - pace.slots) * pace.bred_cost_s / pace.slots
+        if not self._has_looked or max(self._next_call_s(), queued_s) >= self.left_s():
             return 0
         return self.most - len(self.open) - self.earlier - self.resting
+
+    def _next_call_s(self) -> float:
+        """As long as most have taken. But calls that queue at the model take as long as it needs for them all."""
+        if not (seconds := sorted(self._seconds)):
+            return 0.0
+        between_s = (now() - self._ended[0]) / len(seconds) if len(seconds) >= LEAST_TIMED else 0.0
+        return max(seconds[len(seconds) * 3 // 4], len(self.open) * between_s)
 
     def ahead(self) -> int:
         """How many children may be under way: by Little's law, with two standard deviations to spare."""
@@ -95,7 +104,7 @@ class Calls:
         """The calls that have not ended count too, or the first quick ones would set the pace."""
         waited_s = [now() - began for _, began in self.open.values()]
         spent_s = sum(self._seconds) + sum(waited_s)
-        spent_s = spent_s / len(self._seconds) if self._seconds else max(waited_s, default=0.0)
+        spent_s = spent_s / len(self._seconds) if self._seconds else max([FIRST_CALL_S, *waited_s])
         return max(spent_s, 1e-3) / max(self._new_share, LEAST_NEW_SHARE)
 
     def submit(self, order: Breed) -> None:
@@ -151,6 +160,7 @@ class Calls:
         while True:
             new = [each for each in answers if each.job not in answered]
             self._seconds += [each.bred.seconds for each in new if each.bred]
+            self._ended += [now() for each in new if each.bred]
             if take(new) and (done := done + [each.job for each in answers]):
                 answered.update(done)
                 self._ctx.spawn(self._forget(breeders, done))
