@@ -25,6 +25,7 @@ from evoring.peer.waiting import AutoResetEvent, now
 SHOWN = 8  # failures, and elites
 TIMED, LEAST_TIMED = 64, 8  # calls
 FIRST_CALL_S = 10.0  # until one has been timed
+QUEUE_MARGIN = 1.25
 LEAST_NEW_SHARE = 0.1
 LONGEST_REST_S = 60.0
 
@@ -82,7 +83,7 @@ class Calls:
     def free(self) -> int:
         """How many more may begin. None do whose children would be too late for the run's duration."""
         pace, before_it = self._pace, len(self._state.children) + self._new_share * len(self.open)
-        queued_s = (before_it - pace.slots) * pace.bred_cost_s / pace.slots
+        queued_s = QUEUE_MARGIN * (before_it - pace.slots) * pace.bred_cost_s / pace.slots
         if not self._has_looked or max(self._next_call_s(), queued_s) >= self.left_s():
             return 0
         return self.most - len(self.open) - self.earlier - self.resting
