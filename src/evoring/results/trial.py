@@ -85,8 +85,9 @@ async def _try_problem(
         run = replace(run, reference=reference_from(await pool.first_worker.hash(Hash())))
     async with one_evaluator(settings, workspace, data) as (pool, _):
         for origin in ("breed", "random"):  # in another order, which shows state that leaks between evaluations
+            is_paid = origin == "breed" and settings.breeders > 0  # nor would a model repeat itself
             for step in [step for step in steps if step.attempt.origin == origin][:_REPEATS]:
-                step.attempt.differences = await _differences(pool, step, data)
+                step.attempt.differences = await _differences(pool, step, data, is_paid)
     lines = list(inputs_in_words(run, workspace.written(before)))
     if os.path.exists(workspace.environment[starts.REPORT]):
         found = list(obstacles(isolating.isolated(run)))
@@ -112,10 +113,9 @@ async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int
     return None
 
 
-async def _differences(pool: WorkerPool, step: _Step, data: str) -> list[str]:
+async def _differences(pool: WorkerPool, step: _Step, data: str, is_paid: bool) -> list[str]:
     differences = []
-    bred = await do(pool, step.breeding)
-    if not (isinstance(bred, Bred) and bred.ids[0] == step.record.id):
+    if not is_paid and not (isinstance(bred := await do(pool, step.breeding), Bred) and bred.ids[0] == step.record.id):
         differences.append(f"{step.attempt.origin} gave another structure from the same rng")
     again = await do(pool, step.evaluation)
     if not isinstance(again, Evaluated):
