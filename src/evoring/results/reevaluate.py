@@ -153,7 +153,7 @@ def evaluators(
 def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Values | None]:
     """Repeats the reference, and the best leaders whose parents are at hand or not needed. Gives how many that were.
 
-    The same evaluator breeds in between, so the later ones show what breeding leaves behind.
+    The same evaluator breeds in between, so the later ones show what breeding leaves behind. Breeders can leave nothing.
     """
     by_id = {each.id: each for each in leaders[:LEADERS_WITH_PARENTS]}
     whole = [each for each in by_id.values() if by_id.keys() >= set(each.parents) or not _inherits(each)]
@@ -177,7 +177,7 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Va
                     f"{sample[0].id.hex()} scored {sample[0].fitness!r} in this run, but the edited project {now}. "
                     "To change the fitness, `evoring fork` the run"
                 )
-            for parents in [(), (sample[0], sample[0])] * BREEDING_TRIES:
+            for parents in ([()] if run.problem.breeders else [(), (sample[0], sample[0])]) * BREEDING_TRIES:
                 runner.run(do(pool, Breed(job := next(numbers), job, [parents])))
         return len(samples), runner.run(worker.values()) if samples else None
 
@@ -192,7 +192,8 @@ def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> dict[str, 
         pool = runner.run(_pool(run, 1, spool, held))
         for name, parents in methods.items():
             for tries, job in enumerate(numbers, 1):
-                if not isinstance(bred := runner.run(do(pool, Breed(job, job, [parents]))), Failed) or bred.infeasible:
+                bred = runner.run(do(pool, Breed(job, job, [parents])))
+                if not isinstance(bred, Failed) or bred.infeasible or bred.rest_s is not None:
                     break
                 if tries == BREEDING_TRIES:
                     raise InvalidInput(f"the edited project's `{name}` failed {tries} times in a row: {bred.error}")
