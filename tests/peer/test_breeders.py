@@ -6,7 +6,7 @@ from msgspec.structs import replace
 import evoring
 from evoring.model.costs import PER_UNIT
 from evoring.model.search import IslandSettings, ProblemSettings, StopRules
-from evoring.proving.faults import Churn, Continue, Drain, Kill, Partition, PowerLoss, Stop, Terminate
+from evoring.proving.faults import Choice, Churn, Continue, Drain, Kill, Partition, PowerLoss, Stop, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, events, evolving, watch
@@ -105,6 +105,15 @@ def test_no_kill_or_drain_loses_an_answer_or_counts_one_twice(fault):
     assert model.new <= model.evaluated
 
 
+def test_a_kill_drops_no_young_child_of_the_wide_island():
+    class Rising(Model):
+        def evaluate(self, structure, parents):
+            return replace(super().evaluate(structure, parents), fitness=float(structure[0]))
+
+    play(model := Rising(), StopRules(cost=400), 220, (Kill(at_s=20, repeat=20, every_s=3.3, for_s=1),))
+    assert model.new <= model.evaluated
+
+
 @pytest.mark.parametrize("disk", ["intact", "empty"])
 def test_a_machine_that_goes_down_loses_only_the_calls_under_way(disk):
     model = Model()
@@ -116,9 +125,10 @@ def test_a_machine_that_goes_down_loses_only_the_calls_under_way(disk):
 
 def test_the_loss_of_every_copy_gives_no_money_back():
     model = Model()
-    fault = Kill(at_s=50, victims=(0, 1, 2, 3), for_s=2, disk="empty")
-    play(model, StopRules(cost=900), 230, (fault,), peers=9)
-    assert 900 <= sum(model.bill) <= 900 + 4 * 20
+    fault = Kill(at_s=150, victims=Choice(choose="neighbours", count=4), for_s=2, disk="empty")
+    run, _ = play(model, StopRules(cost=900), 350, (fault,), peers=9, breeders=4)
+    assert "lost" in [event.fields["outcome"] for event in events(run, "restart")]
+    assert 900 <= sum(model.bill) <= 900 + 4 * 6  # the calls under way, and the answers of the last seconds
 
 
 def test_a_partition_that_heals_in_time_costs_nothing_more():
