@@ -6,6 +6,7 @@ from msgspec.structs import replace
 import evoring
 from evoring.model.costs import PER_UNIT
 from evoring.model.search import IslandSettings, ProblemSettings, StopRules
+from evoring.peer.search.islands import WIDE
 from evoring.proving.faults import Choice, Churn, Continue, Drain, Kill, Partition, PowerLoss, Stop, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
@@ -45,18 +46,19 @@ class Model:
         return evoring.Result(float(number * 7919 % 997), cost=self.per_evaluation)
 
 
-def play(model, stop, duration_s, faults=(), peers=4, breeders=16, slots=2, niches=(), cost_s=1.0):
+def play(model, stop, duration_s, faults=(), peers=4, breeders=16, slots=2, niches=(), cost_s=1.0, look=len):
     """Gives the run, and the ring's cost as each peer last knew it."""
     scenario = calm(peers, IslandSettings(2, 10), stop=stop, workload=Shape(cost_s=cost_s), duration_s=duration_s)
     search = replace(scenario.search, problem=ProblemSettings(breeders=breeders, niches=niches))
     scenario = replace(scenario, search=search, ring=replace(scenario.ring, evaluators=slots), faults=faults)
     costs = {}
 
-    def look(stage, machines):
+    def note(stage, machines):
+        look(evolving(machines).values())
         costs.clear()
         costs.update({id: node.progress_reporter.cost / PER_UNIT for id, node in evolving(machines).items()})
 
-    return watch(scenario, look, 0.25, model), set(costs.values())
+    return watch(scenario, note, 0.25, model), set(costs.values())
 
 
 def reasons(run):
@@ -105,12 +107,28 @@ def test_no_kill_or_drain_loses_an_answer_or_counts_one_twice(fault):
     assert model.new <= model.evaluated
 
 
+@pytest.mark.parametrize("at_s", [20, 26, 32])
+def test_the_calls_of_a_peer_that_is_leaving_count_against_the_cost(at_s):
+    _, costs = play(model := Model(), StopRules(cost=200), 120, (Drain(at_s=at_s, victims=(1,)),), slots=4)
+    assert max(costs) == sum(model.bill) == 200
+
+
 def test_a_kill_drops_no_young_child_of_the_wide_island():
     class Rising(Model):
         def evaluate(self, structure, parents):
             return replace(super().evaluate(structure, parents), fitness=float(structure[0]))
 
-    play(model := Rising(), StopRules(cost=400), 220, (Kill(at_s=20, repeat=20, every_s=3.3, for_s=1),))
+    whole = []
+
+    def look(nodes):
+        for saved in filter(None, (node.replicator.committed for node in nodes)):
+            wide = (child for child in saved.manifest.head.waiting if child.island == WIDE)
+            whole.extend(saved.records.keys() >= set(child.parents) for child in wide)
+
+    faults = (Kill(at_s=20, repeat=20, every_s=3.3, for_s=1),)
+    play(model := Rising(), StopRules(cost=400), 220, faults, look=look)
+    assert len(whole) > 100
+    assert all(whole)
     assert model.new <= model.evaluated
 
 

@@ -153,7 +153,7 @@ def evaluators(
 def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Values | None]:
     """Repeats the reference, and the best leaders whose parents are at hand or not needed. Gives how many that were.
 
-    The same evaluator breeds in between, so the later ones show what breeding leaves behind. Breeders can leave nothing.
+    The same evaluator breeds in between, so the later ones show what breeding leaves behind. Breeders run apart.
     """
     by_id = {each.id: each for each in leaders[:LEADERS_WITH_PARENTS]}
     whole = [each for each in by_id.values() if by_id.keys() >= set(each.parents) or not _inherits(each)]

@@ -297,11 +297,11 @@ class Breeder:
         held += min(len(self.weights.waiting), self.slots)
         under_way = breeding + self._claimed
         copyable = under_way + self._replicator.room(state.made + under_way)
+        ahead = self.calls.ahead() if self.calls.most and state.islands.records else 0
         if not state.made:  # nothing shows yet how large the results are
-            copyable = min(copyable, max(self.slots, 1 + AHEAD_JOBS) + held)
+            copyable = min(copyable, max(self.slots, 1 + AHEAD_JOBS, ahead) + held)
         if under_way > copyable + self.slots and len(self._evaluating) > self.slots:
             self._withdraw_children(at_once=False)
-        ahead = self.calls.ahead() if self.calls.most and state.islands.records else 0
         room = min((ahead or pace.ahead()) + held, allowance, failures.room, copyable)
         orders = self._order_evaluations(room)
         if state.inherited:

@@ -9,6 +9,7 @@ islands gain variety from a queue, which is also cheaper. So the queue returns a
 
 import math
 import statistics
+from collections import deque
 from collections.abc import Callable, Sequence
 
 from evoring.peer.context import Context
@@ -33,6 +34,7 @@ HAND_OVER_PER_SLOT_S = 25e-6
 IDLE_SLOTS = 0.05  # that may wait for fresh children, on average
 BATCHES_BYTES = 16_000_000  # in place of MAX_AHEAD_BYTES
 NO_MODEL_S = 0.6e-3  # for breeding and evaluation
+AVERAGED = 32
 LEAST_S = 1e-4  # that a job counts as taking
 
 
@@ -47,7 +49,7 @@ class Pace:
         self._islands = islands
         # Both are by whether the child has parents, or a cheap fill would queue minutes of stale children.
         self._evaluation_s = {False: 1.0, True: 1.0}
-        self._has_timed_bred = False
+        self._bred_s: deque[float] = deque(maxlen=AVERAGED)  # the mean of each batch
         self._breeding_s = {False: math.inf, True: math.inf}
 
     @property
@@ -57,13 +59,13 @@ class Pace:
 
     @property
     def bred_cost_s(self) -> float:
-        """Of an evaluation of a child with parents."""
-        return self._evaluation_s[self._has_timed_bred]
+        """Of an evaluation of a child with parents. It is steadier than `cost_s`, for work that is begun far ahead."""
+        return statistics.fmean(self._bred_s) if self._bred_s else self._evaluation_s[False]
 
     def note_evaluations(self, has_parents: bool, seconds: Sequence[float]) -> None:
         if seconds:
-            self._has_timed_bred |= has_parents
             estimate_s, sample_s = self._evaluation_s[has_parents], max(statistics.fmean(seconds), LEAST_S)
+            self._bred_s += [sample_s] * has_parents
             kept = (0.5 if sample_s > estimate_s else 0.7) ** len(seconds)
             self._evaluation_s[has_parents] = sample_s + (estimate_s - sample_s) * kept
 

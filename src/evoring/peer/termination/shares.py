@@ -248,7 +248,7 @@ class Shares:
         made, sharing = state.evaluations, self._progress.sharing
         use = Use(made, begun + state.reserved, rate, submitted, sharing, breeder.dryness, state.forgotten)
         use = replace(use, spent=state.spent, prices=state.prices)
-        if self._may_work():
+        if self._may_work() or not self._ctx.members.stays(self._ctx.me):  # a leaver hands its children on
             use = replace(use, paid=breeder.paid, under_way=breeder.under_way)
         down = self._progress.group - self._ctx.members.up
         is_known = state.is_restored and breeder.calls.are_known
