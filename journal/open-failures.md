@@ -63,6 +63,11 @@ In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md
 
 Two more were met while other parts were changed, and failed before those changes too. Neither is traced. In `few-exact-ranks` (931007012, with zones), `top` calls one rank exact in a calm ring. In `never-done-after-recover` (1210001031, elastic with zones), peer 9 never reports done.
 
+Both were traced later, on the next seeds:
+
+- **`never-done-after-recover` finishes, 164 s after the stop.** Three peers of one evaluator each adopt the records of seven, in four objectives. The hub grants one of them all, and it repeats three in a row, each with the reference: six evaluations of 30 s. That is the [narrow peer with several objectives](repeated-records.md). Granting each objective to another peer would mend it here, and was not built.
+- **In `few-exact-ranks`,** holders in other zones take 2 to 6 s to pull a leader of 1.5 KB, on an idle link, 12 s after a peer lost power. The leader is then rightly overdue. The link probably still counts as congested.
+
 ### Seeds from 860000000
 
 Of 5,587 more, 13 failed. The checker finds no lost archived result in them.

@@ -30,7 +30,7 @@ But a step was new by one machine's checkpoints, so each peer's first attempt wa
 
 ## A loop that moves on at once
 
-This is open (`tests/known_issues/test_deadly_loop.py`).
+**Fix.** The poll for an earlier result tells every peer who is taking the structure up. While three of those are down, a submit of it gets 503, for up to 10 minutes. So a harmless structure is only put off, and the peers' disks still decide whether it is refused (`tests/ring/test_deadly_submit.py`).
 
 **Tried and failed.** In `7b912678`, a structure's holders noted which peers had reserved room for it. Once three of those were down within a minute, the next got 422. That passed the test, with no restart needed.
 But on seven real peers, a harmless submit whose peers were killed three times then failed with 422 too, where it had been acknowledged. Only the crashed peer's disk shows whether the evaluation was advancing, or ran beside others.
