@@ -4,9 +4,11 @@ from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings
 from evoring.peer.rpc import calls
-from evoring.proving.history import Call
+from evoring.peer.search import migration, window
+from evoring.proving.history import Call, Evaluation
 from evoring.proving.sim import simulate
-from tests.peer.watched import calm
+from evoring.proving.workload import Shape
+from tests.peer.watched import calm, watch, without_repeats
 
 
 def test_the_first_poll_of_aged_disks_is_small_and_builds_an_exact_list():
@@ -29,3 +31,15 @@ def test_the_first_poll_of_aged_disks_is_small_and_builds_an_exact_list():
     assert run.passed, run.failure
     assert 1000 < max(answers) < 4000  # each disk holds 300 entries, of 40 bytes or so in an answer
     assert {call.exact_to for call in run.history.all(Call) if call.operation == "top"} == {20}
+
+
+def test_leaders_that_wait_share_their_writes_so_that_the_search_need_not_wait(monkeypatch):
+    """Every result is a leader, and the window has room for a quarter of them."""
+    without_repeats(monkeypatch)
+    for module in (window, migration):
+        monkeypatch.setattr(module, "MOST_ENTRIES", 2)
+    monkeypatch.setattr(migration, "LEAST_BACKLOG", 10)
+    work = Shape(cost_s=0.05, fill_cost_s=0.05, weights_bytes=100, rediscover_share=0)
+    scenario = calm(3, archive=ArchiveSettings(size=100_000), workload=work, warm_up=1, duration_s=9)
+    run = watch(replace(scenario, machines=replace(scenario.machines, sync_s=0.2)), must_pass=False)
+    assert sum(5 < each.end - run.zero_s <= 9 for each in run.history.all(Evaluation)) > 0.97 * 3 * 4 / 0.05

@@ -1,5 +1,6 @@
 """`evoring backup` and `evoring restore`, which save a whole run to a folder and make a new ring from it."""
 
+import gc
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -27,6 +28,7 @@ from evoring.results.seal.seal import Sealed
 from evoring.system.terminal import print_json, say, warn
 
 PATIENCE_S = 60.0
+YOUNG_OBJECTS = 1_000_000  # a seal of 100,000 leaders is millions of tuples, and has no cycles
 
 
 def backup(
@@ -38,6 +40,7 @@ def backup(
     out
         A new folder, or that of an earlier backup of this run, to which only what is new is added.
     """
+    gc.set_threshold(YOUNG_OBJECTS)
     run = updates.latest(as_written := beside_disks(target.load_run(run_file), data))
     with stopped_source(run, target, data) as source, writing(out, run) as writer:
         for damage in writer.damaged.values():

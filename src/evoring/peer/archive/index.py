@@ -72,6 +72,7 @@ class Index:
         self._register = register
         self._scatter = scatter
         self._all = Segment()
+        self._unplaced: dict[bytes, Label] = {}  # by id, while they are being added
         self._unsaved: list[Label] = []
         self._told: list[Label] = []
         self._saved_coverage = self.coverage
@@ -163,6 +164,8 @@ class Index:
                 if label.leads(floor, self._ctx.elites):
                     self.labels = self.labels if added else list(self.labels)
                     self._enter(label, added)
+        if self._unplaced:
+            self._place()
         if self._ctx.elites.digest != self._elite_digests[-1]:
             self._elite_digests.append(self._ctx.elites.digest)
         news = [label for id, label in added.items() if id in self._all.entries]
@@ -177,7 +180,7 @@ class Index:
         is_new = known is None or label.outdoes(known)
         score, id, size_bytes, _, traits = known if known and not is_new else label
         added[id] = Label(score, id, size_bytes, retention, traits)
-        self._put(self.labels, added[id], known)
+        self._put(added[id], known)
         for listener in self.listeners:
             listener(id)
         if traits and is_new:
@@ -185,7 +188,7 @@ class Index:
             elites.discard(id)
             for beaten in [self._all.entries[each] for each in elites.add(score, id, traits)]:
                 if beaten < self._floor or beaten.is_repeat:
-                    del self.labels[(place := bisect.bisect_left(self.labels, beaten))], self.is_held[place]
+                    self._unplace(beaten)
                     self._forget(beaten)
             if repeat and self.is_news(repeat) and self.would_keep(repeat):
                 self._enter(repeat, added)
@@ -195,17 +198,32 @@ class Index:
         for listener in self.listeners if label.traits else ():
             listener(label.id)
 
-    def _put(self, ranking: list[Label], label: Label, known: Label | None) -> None:
+    def _put(self, label: Label, known: Label | None) -> None:
         """One that has only been archived keeps its place."""
         if known:
             self._all.remove(known)
-            ranking[place := bisect.bisect_left(ranking, known)] = label
-            if known.score != label.score:
-                del ranking[place], self.is_held[place]
         self._all.add(label)
-        if not known or known.score != label.score:
-            ranking.insert(place := bisect.bisect(ranking, label), label)
-            self.is_held.insert(place, ord("0"))
+        if known and known.score == label.score and known.id not in self._unplaced:
+            self.labels[bisect.bisect_left(self.labels, known)] = label
+            return
+        if known:
+            self._unplace(known)
+        self._unplaced[label.id] = label
+
+    def _unplace(self, label: Label) -> None:
+        if not self._unplaced.pop(label.id, None):
+            del self.labels[(place := bisect.bisect_left(self.labels, label))], self.is_held[place]
+
+    def _place(self) -> None:
+        """In one pass, since each insertion would move the rest of the list."""
+        labels, is_held, done = list[Label](), bytearray(), 0
+        for label in sorted(self._unplaced.values()):
+            place = bisect.bisect(self.labels, label, done)
+            labels += [*self.labels[done:place], label]
+            is_held += self.is_held[done:place] + b"0"
+            done = place
+        labels += self.labels[done:]
+        self.labels, self.is_held, self._unplaced = labels, is_held + self.is_held[done:], {}
 
     def announce(self, label: Label, holders: list[int]) -> None:
         """Tells other peers of a leader that has all its copies.

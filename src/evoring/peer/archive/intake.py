@@ -228,8 +228,10 @@ class Intake:
                 return False
             labels = [each for each in page.labels if each.retention > Retention.LEADER or not ctx.is_applicant]
             walk.checksums.update(zip((each.id for each in page.labels), page.checksums, strict=True))
-            walk.wanted.update((each.id, each) for each in labels if self._is_wanted(walk, each))
             walk.listed += labels
+            held, checksums = self._archive.label, self._archive.checksums  # most of a large segment is the same here
+            labels = [it for it in labels if held(it.id) != it or checksums[it.id] != walk.checksums[it.id]]
+            walk.wanted.update((each.id, each) for each in labels if self._is_wanted(walk, each))
             here = [each for each in labels if each.id not in walk.wanted]
             walk.writes.append(ctx.spawn(self._archive.follow_retentions(here)))  # or a leader could be evicted
             leaf = page.next_leaf

@@ -49,11 +49,11 @@ def merged(entries: Iterable[Entry]) -> dict[bytes, Entry]:
     by_id: dict[bytes, Entry] = {}
     for entry in entries:
         if (other := by_id.get(entry.id)) is not None:
-            best = entry if entry.precedence > other.precedence else other
-            if entry.precedence == other.precedence:
+            if entry.score == other.score and entry.traits == other.traits:
                 holders = tuple({*entry.holders, *other.holders})
-                best = best._replace(archived=entry.archived or other.archived, holders=holders)
-            entry = best
+                entry = Entry(*other[:3], entry.archived or other.archived, holders, other.traits)
+            elif entry.precedence < other.precedence:
+                continue
         by_id[entry.id] = entry
     return by_id
 
@@ -72,7 +72,7 @@ class AskPage(Query[list[Entry]], frozen=True):
 
     def combine(self, answers: list[list[Entry]]) -> list[Entry]:
         entries = merged(itertools.chain.from_iterable(answers))
-        return [entries[id] for id in heapq.nsmallest(PAGE_ENTRIES, entries)]
+        return [entries[id] for id in sorted(entries)[:PAGE_ENTRIES]]
 
 
 class Listing:
@@ -118,6 +118,6 @@ class Listing:
         first, last = (int.from_bytes(id[:8].ljust(8, b"\0")) for id in (query.after, query.last))
         held = self._archive.segments.items()
         segments = (each for (start, end), each in held if end <= start or (start <= last and first < end))
-        labels = (label for segment in segments for label in segment.entries.values())
-        asked = (each for each in labels if query.after < each.id <= query.last and not each.is_repeat)
-        return query.combine([[Entry.of(each, self._ctx.me) for each in asked]])
+        after, until = query.after, query.last
+        asked = [each.entries[id] for each in segments for id in each.entries if after < id <= until]
+        return query.combine([[Entry.of(each, self._ctx.me) for each in asked if not each.is_repeat]])

@@ -4,6 +4,8 @@ It names a result by its ref, which is a hash of the content, so any peer, folde
 as its source. Backups store seals, so nothing here depends on the peers' own structs, and fields go by name.
 """
 
+import bisect
+import functools
 import math
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter
@@ -74,7 +76,7 @@ class Board(msgspec.Struct, frozen=True):
     most_segments: int = 0  # that the ring has had, which set its room for leaders
 
 
-class Seal(msgspec.Struct, frozen=True):
+class Seal(msgspec.Struct, frozen=True, dict=True):
     sign: float
     results: dict[bytes, Listed]  # by ref
     islands: list[Islands]
@@ -141,18 +143,28 @@ class Seal(msgspec.Struct, frozen=True):
 
     def ranking(self) -> list[Label]:
         """Worst first, with each structure once, and with the leaders that no disk holds."""
-        scores: dict[bytes, float] = {}
-        retentions: dict[bytes, Retention] = {}
+        return self._ranking
+
+    @functools.cached_property
+    def _ranking(self) -> list[Label]:
+        by_id: dict[bytes, Label] = {}
         held = (each.label(ref, self.sign) for ref, each in self.results.items() if each.retention)
-        for score, id, _, retention, _ in (each for each in (*held, *self.board.leaders) if not each.is_repeat):
-            before, kept = scores.get(id, score), retentions.get(id, retention)
-            scores[id] = max(score, before)
-            retentions[id] = max(retention.passed_on(score == scores[id]), kept.passed_on(before == scores[id]))
-        return sorted(Label(score, id, 0, retentions[id]) for id, score in scores.items())
+        for label in (*held, *self.board.leaders):
+            if (known := by_id.get(label.id)) != label and not (label.traits and label.is_repeat):
+                if known or label.traits or label.size_bytes:
+                    score = max(label.score, (known := known or label).score)
+                    retention = max(each.retention.passed_on(each.score == score) for each in (label, known))
+                    label = Label(score, label.id, 0, retention)
+                by_id[label.id] = label
+        return sorted(by_id.values())
 
     def scores(self, refs: Iterable[bytes]) -> dict[bytes, float]:
         """The best score of each id among these results."""
-        return {ref[:ID_BYTES]: self.score(ref) for ref in sorted(refs, key=self.score)}
+        results, sign, best = self.results, self.sign, dict[bytes, float]()
+        for ref in refs:
+            if (score := results[ref].fitness * sign + 0.0) >= best.get(id := ref[:ID_BYTES], score):
+                best[id] = score
+        return best
 
     def unheld(self, held: Mapping[bytes, float]) -> list[Label]:
         """The entries that a reader with these scores lacks, worst first."""
@@ -190,7 +202,7 @@ class Seal(msgspec.Struct, frozen=True):
         return replace(self, results=results, has_read_undeclared=has_read, generation=generation)
 
     def _leaders(self) -> list[Label]:
-        return [each for each in self.ranking() if each >= self.board.floor]
+        return self._ranking[bisect.bisect_left(self._ranking, self.board.floor) :]
 
     def _unsure_up_to(self, held: Mapping[bytes, float]) -> Rank:
         """The best rank at which a reader with these scores may lack a leader."""
