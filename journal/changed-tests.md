@@ -711,3 +711,5 @@ The expected failure on a full core no longer accepts a run that never finishes,
 
 `test_status_tells_of_an_import_that_has_hung_for_ten_minutes` has moved from the known issues to `peer/test_ailing_peers.py`. It now demands the obstacle `not_imported`, and none after 200 s, and also hangs the first look for folders. `test_advice.py` lists the new obstacle `stuck` among those that are followed up in virtual time.
 The expected failure for a client that repeats a deadly submit has moved to `tests/ring/test_deadly_submit.py`. It accepts a 503 that names the three peers in place of a 422, and now demands that all four others stay up.
+
+The simulated history of `tests/peer/fixtures/history_copies.py` now ignores a second discard of a file, as the real one does.

@@ -17,4 +17,4 @@ Lowering the number of peers that may vanish to the history's two copies is the 
 **Cost.** The segments that are still growing are copied twice. A backup with two peers down throughout now exits with 1, though those two may share no file. Nobody in reach knows the names of the files that only they have.
 
 **A holder that had lost its disk.** That fix counted only members that did not answer. On five real peers, one holder of a history was down and the other came back on an empty disk. The backup exited with 0 without any row of that peer, from the ring and from stopped folders.
-A wiped or retired peer now counts as it does for entries, until the ring has noted that its copies are back (`tests/peer/test_healing.py`). That note looks at the archive's copies only, so it can still come early if the history is repaired over 20 s later than the archive.
+A wiped or retired peer now counts as it does for entries, until the ring has noted that its copies are back (`tests/peer/test_healing.py`). At first that note looked at the archive's copies only, so it came early if the history took 20 s longer. It now waits until no peer reports a file that lacks a copy. A peer that cannot list its history reports one, and a copy counts from its arrival.

@@ -1,8 +1,8 @@
 """Notes on the disk which losses the ring has repaired, so that later backups need not allow for them.
 
-A lost disk or a retired member leaves entries with fewer copies, perhaps only on a member that is down. That doubt ends
-once every member has been up, and none has lacked a copy, for longer than it takes to offer a segment and report on it.
-Each peer vouches for its own lost disks alone, so the note goes with the next one.
+A lost disk or a retired member leaves entries and history with fewer copies, perhaps only on a member that is down.
+That doubt ends once every member has been up, and none has lacked a copy of either, for longer than it takes to look
+and report. Each peer vouches for its own lost disks alone, so the note goes with the next one.
 """
 
 import asyncio
@@ -39,7 +39,8 @@ async def note_healing(ctx: Context, register: Register, progress: ProgressTable
 
     def is_whole() -> bool:
         is_fresh = progress.age_s(progress.sums.as_of) < QUIET_S / 2
-        return is_fresh and not ctx.config.everyone - ctx.members.up and not progress.signs().missing_copies
+        signs = progress.signs()
+        return is_fresh and not (ctx.config.everyone - ctx.members.up or signs.missing_copies or signs.missing_files)
 
     def write(note: Healed, connection: sqlite3.Connection) -> Healed:
         meta.put(connection, KEY, note)

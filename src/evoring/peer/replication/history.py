@@ -96,6 +96,7 @@ class HistoryCopies(Keeper[str, int]):
         self._turns, self._turns_of_new_rows = Credit(FILES_AT_ONCE), Credit(FILES_AT_ONCE)
         self._has_told_of_rotation = False
         self._began = self._audited_at = -math.inf
+        self._listed_at = now()
         self._audited = ctx.config
         self._scrubbed, self._scrubbed_at = "", now()
         self._awaited_s = AWAITED_S[0]
@@ -120,8 +121,8 @@ class HistoryCopies(Keeper[str, int]):
 
     @property
     def missing_copies(self) -> int:
-        """Of the files here. A holder that is down, and may yet return, is not missed."""
-        return len(self._doubted)
+        """Of the files here. A holder that is down, and may yet return, is not missed. Unlisted files may lack any."""
+        return len(self._doubted) or int(now() - self._listed_at > 2 * EVERY_S)
 
     @property
     def short_files(self) -> frozenset[str]:
@@ -220,7 +221,7 @@ class HistoryCopies(Keeper[str, int]):
         except Unsure:
             self._unreadable_since.setdefault(FOLDER, now())
             return
-        sizes = self._sizes
+        sizes, self._listed_at = self._sizes, now()
         if self._began == -math.inf:
             self._began, self._placed = now(), {name: _Placed(size, []) for name, size in sizes.items()}
         if self._audited is not ctx.config and now() - self._audited_at > AUDIT_S:
@@ -338,6 +339,7 @@ class HistoryCopies(Keeper[str, int]):
             return Stored.NOT_YET
         self._listed_to_leave = None  # a drain may have been called off
         self._confirmed[name, sender] = Confirmation(ctx.members.incarnation_of(sender), offer.size, now())
+        self._placed.setdefault(name, _Placed(offer.size, []))  # the sender may be lost before the next look
         return Stored.YES if has_all else Stored.UNREADABLE
 
 
