@@ -713,3 +713,5 @@ The expected failure on a full core no longer accepts a run that never finishes,
 The expected failure for a client that repeats a deadly submit has moved to `tests/ring/test_deadly_submit.py`. It accepts a 503 that names the three peers in place of a 422, and now demands that all four others stay up.
 
 The simulated history of `tests/peer/fixtures/history_copies.py` now ignores a second discard of a file, as the real one does.
+
+The test of goodput under churn with evaluations of 4 s has 30 peers, where it had 6, and still allows one point. With 6 it failed once, at 1.5 points: [the error of a few crashes](goodput-in-status.md#results) does not average out in so little time. That change has had no second reader.

@@ -6,7 +6,7 @@ Goodput could be had only from a log that the fitness function writes, so an ope
 
 ## The design
 
-Outputs already carry their seconds. The pool adds them up by use, once for each batch. Every 2 s the peer reads that sum with the age of each running job, and gives the rest of the time to its present reason for idling. Its row has the sums of the whole run and the shares of the last minute, as 28 small integers, and the census adds those up.
+Outputs already carry their seconds. The pool adds them up by use, once for each batch. For each row, and at least every 2 s, the peer reads that sum with the age of each running job, and gives the rest of the time to its present reason for idling. Its row has the sums of the whole run and the shares of the last minute, as 28 small integers, and the census adds those up.
 
 | Where to keep the sums across a crash | Verdict |
 |---|---|
@@ -25,11 +25,22 @@ Three real peers with two evaluators each, whose function sleeps and logs its ow
 | 0.8 s | 0 | 84.3% | 84.5% |
 | 0.8 s | 9 | 84.0% | 84.3% |
 | 4 s | 8 | 60.1% | 61.1% |
-| 0.1 s, every third disk wiped, before the last two changes below | 9 | 83.6% | 85.4% |
+| 0.1 s, every third disk wiped, in the first version | 9 | 83.6% | 85.4% |
 | 50 ms | 0 | 85.0% | 86.0% |
 | 5 ms, one evaluator each | 0 | 77.3% | 82.0% |
 
 Two errors of the first version showed in the simulator, as 2 points under heavy churn. Its clock began when the evaluator was made and not at the launch. And it compared the restored count with that of the last reading, where the row had a later one.
+
+A test with long evaluations then failed after an unrelated change. The work after the last row had been valued at the mean of the whole run, which has the cheap founders in it, and the row's figures could be 2 s older than the row. The table has the error in points, as the mean and the standard deviation of 16 seeds, for six simulated peers of which half crash each minute, over 100 s.
+
+| Evaluations, disks | Latest cost | And read with each row |
+|---|---|---|
+| 4 s, intact | 0.32, 0.62 | 0.34, 0.52 |
+| 4 s, some lost | 0.33, 0.47 | 0.42, 0.28 |
+| 0.8 s, some lost | 0.44, 0.36 | 0.39, 0.29 |
+| 0.2 s, some lost | 0.32, 0.18 | 0.31, 0.18 |
+
+Before both, 8 seeds gave deviations of 0.59, 0.43 and 0.42 in the first three rows, so the gain is small. The worst seed is now 1.07 points off.
 
 ## What is left
 

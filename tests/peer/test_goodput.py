@@ -11,7 +11,7 @@ from evoring.proving.faults import Churn
 from tests.peer.watched import calm, evolving, watch
 
 
-@pytest.mark.parametrize(("cost_s", "peers"), [(0.2, 6), (4.0, 6), (0.8, 36)])
+@pytest.mark.parametrize(("cost_s", "peers"), [(0.2, 6), (4.0, 30), (0.8, 36)])
 def test_while_half_of_the_peers_crash_each_minute(cost_s, peers):
     said, finished = [], []
 

@@ -21,8 +21,8 @@ OUTCOMES: tuple[Use, ...] = ("kept", "failed", "infeasible", "pruned")
 
 class Goodput:
     def __init__(self) -> None:
-        self.spent: tuple[int, ...] = ()  # these three are for the row
-        self.evaluations = 0
+        self.spent: tuple[int, ...] = ()  # these four are for the row
+        self.evaluations = self.latest_ms = 0
         self.recent: tuple[int, ...] = ()
         self._earlier: Row | None = None
         self._own_s = dict.fromkeys(USES, 0.0)
@@ -38,7 +38,10 @@ class Goodput:
         busy_s = sum(reading.spent_s.values()) + running_s - own_s["running"]
         own_s[idle if self._idle == "waiting" else self._idle] += reading.available_s - busy_s
         own_s["running"], self._idle = running_s, idle
-        self._made += reading.evaluations
+        if reading.evaluations:
+            self._made += reading.evaluations
+            mean_ms = 1000 * sum(reading.spent_s.get(use, 0.0) for use in OUTCOMES) / reading.evaluations
+            self.latest_ms = round((mean_ms + (self.latest_ms or mean_ms)) / 2)
         self._past.append((now(), [*own_s.values()]))
         while self._past[1][0] <= now() - RECENT_S:
             self._past.popleft()
@@ -49,11 +52,12 @@ class Goodput:
         """From the rows of other sessions. `restored` is how many of their evaluations the state has."""
         last = self._earlier = max(filter(None, [self._earlier, *earlier]), key=lambda r: sum(r.spent), default=None)
         before: dict[Use, float] = dict(zip(USES, ending_as("lost", last.spent), strict=False)) if last else {}
-        if last and last.timed:
-            for use in OUTCOMES:
-                each = before[use] / last.timed
-                before["lost"] += each * max(0, last.evaluations - restored)
-                before[use] = each * restored
+        if last and (timed := sum(before.get(use, 0) for use in OUTCOMES)):
+            each = last.latest_ms * PER_SECOND / 1000  # the mean of the whole run would have the cheap founders in it
+            made, kept = (timed + each * (count - last.timed) for count in (last.evaluations, restored))
+            kept = max(0.0, kept) if restored else 0.0
+            before["lost"] += max(0.0, made - kept)
+            before |= {use: before[use] * kept / timed for use in OUTCOMES}
         self.spent = tuple([round(before.get(use, 0) + PER_SECOND * each) for use, each in self._own_s.items()])
         self.evaluations = restored + self._made
 

@@ -32,6 +32,7 @@ from evoring.peer.termination.watchdog import Watchdog
 from evoring.peer.waiting import now
 
 SAMPLES_PER_SAVE = 10
+FRESH_S = 0.5  # a row's account of time, since what comes after the last row of a process is not known
 IN_FLIGHT_SHOWN = 64  # in the whole ring, as every census carries them
 
 
@@ -75,6 +76,7 @@ class ProgressReporter:
         self._shortfalls = Shortfalls()
         self._ticks = itertools.count()
         self._is_restored = self._counts_time = False
+        self._read_at = math.inf
         self._goodput, self._silences = Goodput(), Silences()
 
     @property
@@ -122,7 +124,7 @@ class ProgressReporter:
     def _read_the_timesheet(self) -> None:
         """The time for which the run stays finished is left out."""
         ctx, state, reading = self._ctx, self._state, self._ctx.timesheet()
-        is_first = not self._goodput.spent
+        is_first, self._read_at = not self._goodput.spent, now()
         if self._counts_time or (is_first and not self._register.finished):
             self._goodput.note(reading, self._why_idle(has_begun=bool(state.made or reading.running_s)))
         self._counts_time = not self._register.finished
@@ -157,6 +159,8 @@ class ProgressReporter:
         ctx, state, breeder, report = self._ctx, self._state, self._breeder, self._reporter.latest
         if report is None or not self._is_restored:
             return None
+        if now() >= self._read_at + FRESH_S:
+            self._read_the_timesheet()
         saved = self._replicator.committed.manifest if self._replicator.committed else None
         # Being stuck outlasts a restart, or under churn the peers would never all be stuck at once.
         last = self._progress.rows.get(ctx.me)
@@ -211,6 +215,7 @@ class ProgressReporter:
             spent=self._goodput.spent,
             timed=self._goodput.evaluations,
             recent=self._goodput.recent,
+            latest_ms=self._goodput.latest_ms,
             gains=breeder.gains.weights,
             wide_percent=round(100 * islands.wide_share) if islands.wide and not breeder.sampler.makes_all else None,
             source=report.source,

@@ -74,6 +74,7 @@ class Row(Message, frozen=True, gc=False):
     gains: dict[GainSource, float] = msgspec.field(default_factory=dict)  # see `search.gains`
     wide_percent: int | None = None
     source: typing.Literal["disk", "copy"] | None = None  # of its last start
+    latest_ms: int = 0  # what an evaluation has lately taken
 
     @property
     def totals(self) -> Totals:
