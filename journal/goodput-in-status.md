@@ -40,10 +40,20 @@ A test with long evaluations then failed after an unrelated change. The work aft
 | 0.8 s, some lost | 0.44, 0.36 | 0.39, 0.29 |
 | 0.2 s, some lost | 0.32, 0.18 | 0.31, 0.18 |
 
-Before both, 8 seeds gave deviations of 0.59, 0.43 and 0.42 in the first three rows, so the gain is small. The worst seed is now 1.07 points off.
+Before both, 8 seeds gave deviations of 0.59, 0.43 and 0.42 in the first three rows, so the gain is small. The worst seed is now 1.07 points off. Real peers then gave, in runs of 50 s:
+
+| Evaluations | Kills | The log | `status` |
+|---|---|---|---|
+| 0.8 s | 4 | 86.7% | 87.0% |
+| 0.8 s | 7 | 80.7% | 82.2% |
+| 4 s | 6 | 58.2% | 59.4% |
+| 0.1 s, every third disk wiped | 7 | 86.8% | 87.5% |
+
+The two that miss each lack 7 s of the evaluators' time. That fits one process which was killed before it had written a row, but was not confirmed.
 
 ## What is left
 
 - An evaluation's seconds include evoring's own 0.4 ms around the call, on those cores. Ending them when the function returns halved that, at 5 ms from 4.1 points to 2.3. It was not kept, since the pace of breeding is tuned to the same figure.
 - Nobody knows what a peer did between its last row and its crash. If that work is rolled back, it is missing from both the lost time and the total. With every peer crashing once a minute, and 40% of them losing their disks, the simulator's `status` was 1.1 points too high.
+- A process that dies before it has restored its islands leaves no row, and its time is not counted.
 - A structure that two peers have both evaluated counts twice.
