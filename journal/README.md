@@ -134,6 +134,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Search | [The search policy](search-policy.md) | One open island that grows; lineages that are restarted, and keep their best |
 | | [Groups](groups.md) | Two thirds of a large ring search as small rings; an average chosen on the training flights |
 | | [The wide island](wide-island.md) | One small island for the whole ring, pushed within a budget; its share follows its gains; what it must not touch |
+| | [Breeders](breeders.md), [the budget of cost](cost-budget.md) | One process that outlives the peer, paced by Little's law; money shared out as children at the dearest price |
 | | [Search quality](search-quality.md) | The policy's rules, and every target for the search with its result |
 | | [Migration](migration.md) | The first policy: selection, draws and sheltered islands |
 | | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, a charge for each input, and an average that is trained afresh |

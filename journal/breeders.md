@@ -1,0 +1,71 @@
+# Breeders
+
+## The problem
+
+People who evolve programs call a language model in `breed`. That call ran on an evaluator, so each core waited about 11 s for every second of work: a search on 4 cores kept 6% of them busy.
+More evaluators than cores hid the wait, but stretched every timed score. And the money was unguarded: a child that was bred and not yet committed was simply bred again, which is free for a mutation and not for a model.
+
+The trial is a mock server with a latency of 2 to 20 s and 10% refusals. A fifth of its programs are broken, a tenth are unchanged, and it serves 32 calls at once. A sound program runs for 1 s.
+
+## Where the calls run
+
+| Option | Why not |
+|---|---|
+| A worker process for each call | 32 to 256 more interpreters for each peer, each with the check of its inputs and a slot, all to wait on a socket. `async` would mean nothing |
+| A fork for each call | It needs no thread safety, and a timeout can kill it. But a client, a connection pool or a semaphore that the problem makes once would not be shared, and that is how such code is written |
+| In the peer | User code must never stall the protocols |
+| **One process, with a loop and a thread for each call** | Chosen. The setting is new, so no old `breed` meets threads unasked |
+
+Only the last was built. A thread cannot be ended, so a timeout retires the process: it gets no more calls, finishes the others, and exits. An update of the project uses the same path. An alarm ends a process whose loop is blocked.
+
+The process loads the snapshot's code as a worker does, but nothing that it reads is watched. No score depends on it, and a key may differ between machines.
+
+## A kill
+
+With 32 calls under way, one kill of a 100 s run would waste a tenth of what it pays, whatever is done about finished answers. So the process is no child of the fork server, which would kill it with the peer. It finishes its calls and exits.
+Each call has a file, which is locked while it runs and then has the answer. The next peer process counts the locked ones against `breeders` and the budgets, and takes the rest. The price is a process that outlives Ctrl-C by one call.
+
+An answer carries its parents and its island, so the peer needs no memory of the call. The state lists the answers that it has taken until their files are gone. Without that list the simulator counts some twice.
+The wide island leaves the parents of a young child unsaved, and a restart drops such a child. A paid one is exempt.
+
+A machine that goes down still loses its calls under way. Charging them at the usual price would make the sum a guess, so it has only what was reported.
+
+## How many calls
+
+Always running `breeders` calls would buy 64 stale children for two evaluations of a minute each. So the peer goes by Little's law, with two standard deviations to spare. That case buys 12 and evaluates 9.
+
+| Version, on 4 peers of one core, with no limit at the mock | Busy, in the first four spans of 5 s | Paid for, and too late |
+|---|---|---|
+| Calls ramp up with the age of the oldest | Not recorded | 2 of 444, through a kill of every peer |
+| The first are taken to last 10 s; the end allows for the longer of the call and the queue, not their sum | 41, 2, 44, 64% | 16 of 483 |
+| The same, with a quarter more for the queue | 47, 11, 72, 96% | 23 of 478 |
+
+The third row was a surprise, and the margin was the wrong cure. The estimate of an evaluation's time falls by 30% with each broken program, and a call began whenever it dipped. Calls now go by a mean of 32.
+The slow start had another cause too: until a peer had its first result, it allowed only three children under way, for fear of large results.
+
+A `breed` that retries its own 429s looks like a slow model. With 128 calls against a limit of 32, 46 of 325 came too late for the duration. So the time of the next call is at least that which the model has lately needed for all that are open.
+
+RESULTS
+
+## Rate limits
+
+Halving the number of calls at each refusal, as TCP does, would hold it near four under the mock's random 10%. So only the refused breeder rests, and then takes fresh parents. Under a hard limit the extra breeders mostly rest, which costs a refusal each for every `Retry-After`.
+
+## What `breed` sees
+
+A third parameter would need a guess from the signature, and attributes on `parents` would tax every quick `breed`. `evoring.island()` costs those nothing, as `trial()` does. Without breeders it raises, since empty lists would pass for an island without failures.
+
+## With a real model
+
+SmolLM2-135M-Instruct, at 8 bits in llama.cpp's server on shared cores, bred for `examples/programs` on two peers with two breeders each. It was stopped after 5 minutes, at about 30 s a call.
+Of 45 answers with a row, 17 ran, 5 raised, 2 had no code and 21 were duplicates. The waste in the bins fell from 14.67% to 2.90%. 27 prompts showed an earlier error.
+
+So small a model mostly copies its prompt, and half of the money went on duplicates. Only their rows in the history show that.
+
+That run and one with large weights found two ways of spending unasked. `try` bred each child twice to see whether it repeats, and `update` called `breed` 32 times in a row. With breeders they now make no repeat, and one call.
+
+## Left open
+
+- `random`, and the children of `seed_from`'s seeds, run on the evaluators even if they call a model.
+- Without breeders, costs count, but a kill loses the calls under way.
+- All of a peer's calls share one interpreter lock, so `breeders` does not spread a `breed` that computes over cores.
