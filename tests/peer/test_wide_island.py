@@ -103,6 +103,13 @@ def test_the_local_and_sheltered_islands_take_in_nothing_of_the_wide_line():
     assert max(each.fitness for at in range(1, 4) for each in islands.members(at)) < 1
 
 
+def test_the_local_island_begins_with_a_whole_population_of_founders():
+    islands, count = Islands(IslandSettings(population=50), 1.0, Random(0)), 0
+    while islands.lacks_founders(islands.local):
+        islands.add_result(islands.local, result(count := count + 1), ())
+    assert count == 50
+
+
 def test_large_results_leave_the_search_to_each_peers_own_islands():
     scenario = ring(3, 1, duration_s=20)
     (seen,) = nodes_at(scenario, Climb(weights=bytes(150_000)), [15], lambda node: (node.state.islands.wide, node.ctx))

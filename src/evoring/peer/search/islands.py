@@ -172,10 +172,13 @@ class Islands:
             self.wide.trend = replace(stats.trend)
 
     def lacks_founders(self, island: int) -> bool:
-        """What the wide island has heard of will do for the open one."""
+        """What the wide island has heard of will do for the open one.
+
+        A local one is filled, since it is there for breadth and begins only once the wide one has stalled.
+        """
         if island <= OPEN and self.wide and len(self.wide.entries) >= self._founders < self.population:
             return False
-        return self.size(island) < (self._islands[island].stats.size if island > self.local else self._founders)
+        return self.size(island) < (self._islands[island].stats.size if island > OPEN else self._founders)
 
     def in_turn(self) -> Sequence[int]:
         """The islands that may get the next children. Those that start full are for breadth: all are filled first."""
