@@ -43,8 +43,6 @@ SHARED_AMONG = 100  # of the next in line, since a large ring has few of one seg
 LEAST_BACKLOG = 500  # a full window of entries that only just count as quick delivers these in 24 s
 LEAST_BACKLOG_BYTES = 5_000_000
 BACKLOG_S = 5.0
-WIDE_SHARE = 0.5  # of the children, above which a migrant must first stay a leader for so long:
-LASTS_S = 4.0
 DRAW_BYTES = 2_000_000
 DRAW_WHEN_STUCK = 3
 DRAW_ELITES = 4
@@ -93,7 +91,7 @@ class Migration:
         self._delivered_at: deque[float] = deque()  # for the last BACKLOG_S
         self._backlog: float = LEAST_BACKLOG  # that is allowed
         self._drawing = False
-        writer.listeners.append(self._on_owned)
+        writer.listeners.append(lambda record: None if self._group else self.take_in(record, is_listed=True))
         ctx.rpc.serve(Draw, self._on_draw)
 
     @property
@@ -242,25 +240,6 @@ class Migration:
     def _group(self) -> range | None:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
-    def _on_owned(self, record: Record) -> None:
-        """The wide island spreads gains sooner, and a migrant that is soon outdone would only be copied three times.
-
-        See journal/leaders-travel-less.md.
-        """
-        islands, is_a_leader = self._state.islands, self._outbox.rank(record)[0] > self._outbox.floor_score
-        if self._group:
-            return
-        if islands.wide_share > WIDE_SHARE and is_a_leader and self._is_welcome(record):
-            islands.hear_of(record)
-            self._ctx.spawn(self._take_in_if_it_lasts(record))
-        else:
-            self.take_in(record, is_listed=True)
-
-    async def _take_in_if_it_lasts(self, record: Record) -> None:
-        await asyncio.sleep(self._ctx.tick_in(LASTS_S))
-        if self._outbox.rank(record)[0] > self._outbox.floor_score:
-            self.take_in(record, is_listed=True)
-
     def take_in(self, record: Record, is_listed: bool = False, is_local: bool = False) -> None:
         """On a congested link to the other zones, a migrant would hold up the copy of this peer's own results (P9)."""
         if self._writer.crossing.is_congested and not record.bundle:
@@ -274,11 +253,8 @@ class Migration:
         if await self._writer.crossing.admits_a_migrant():
             self._add(record, is_listed)
 
-    def _is_welcome(self, record: Record) -> bool:
-        return self.takes_migrants and record.id not in self.imported and not record.is_repeat
-
     def _add(self, record: Record, is_listed: bool, is_local: bool = False) -> None:
-        if self._is_welcome(record):
+        if self.takes_migrants and record.id not in self.imported and not record.is_repeat:
             self._state.add_migrant(record, is_listed or self._index.has(self._outbox.rank(record)), is_local)
 
     async def _fill_from(self, group: range | None) -> None:
