@@ -13,6 +13,7 @@ the speed that it got in the last whole round. Together such peers need only tha
 """
 
 import asyncio
+import enum
 import itertools
 import math
 from collections import Counter
@@ -43,17 +44,22 @@ class Padding(Request[bool], frozen=True):
     content: bytes
 
 
-class Prepare(Request[bool], frozen=True):
-    """The receiver works up to its last step. Answered with whether it is still doing so."""
+class Stage(enum.IntEnum):
+    READY = 0
+    BUSY = 1
+    SITS_OUT = 2
+
+
+class Prepare(Request[Stage], frozen=True):
+    """The receiver works up to its last step."""
 
     traffic = "repair"
     needed: float  # by the sender, in bytes a second
     is_repeat: bool = False
-    is_partial: bool = False
 
 
 class Convene(Prepare, frozen=True):
-    """The receiver has its zone prepare and begin. Answered with whether it is still doing so."""
+    """The receiver has its zone prepare and begin."""
 
 
 class Begin(Request[bool], frozen=True):
@@ -61,7 +67,7 @@ class Begin(Request[bool], frozen=True):
 
     traffic = "repair"
     needed: float
-    is_partial: bool = False
+    is_partial: bool
 
 
 class Link:
@@ -77,7 +83,7 @@ class Link:
         self._convening: asyncio.Task[None] | None = None
         self._counted_on = 0.0  # bytes a second, for the most that it has admitted lately
         self._counted_at = -math.inf
-        self._whole_until, self._whole_bytes = -math.inf, 0  # the last whole round that it convened serves for these
+        self._whole_until, self._whole_bytes = -math.inf, 0  # the last whole round serves for these
         self._is_in_a_whole_round = False
         self._sits_out_up_to = 0.0  # of what it counts on
         self._crowded_due = now() + CROWDED_REST_S  # when it measures for leaders even on a full core
@@ -123,52 +129,56 @@ class Link:
         if (most := await self._work_up_to(needed)) < math.inf:
             self._bytes_per_s = min(self._bytes_per_s, most)  # what was measured for less still holds, up to that
             return self._end(needed, is_enough=False)
-        if (zone := self._sharing()) and not await self._has_done(min(zone), Convene(needed)):
+        if (zone := self._sharing()) and await self._await(min(zone), Convene(needed)) is None:
             await self._convene(needed)
         return await self._take_the_last_step(needed)
 
-    async def _has_done(self, peer: int, request: Prepare) -> bool:
-        """False if it falls silent."""
-        while is_busy := await self._ctx.rpc.call(peer, request, ROUND_TRIP_S, tries=2):
+    async def _await(self, peer: int, request: Prepare) -> Stage | None:
+        """None if it falls silent."""
+        while (stage := await self._ctx.rpc.call(peer, request, ROUND_TRIP_S, tries=2)) == Stage.BUSY:
             request = replace(request, is_repeat=True)
-        return is_busy is not None
+        return stage
 
-    async def _on_convene(self, request: Convene, sender: int) -> bool:
+    async def _on_convene(self, request: Convene, sender: int) -> Stage:
         if not (request.is_repeat or (self._convening and not self._convening.done())):
             self._convening = self._ctx.spawn(self._convene(request.needed))
-        return bool(self._convening and (await asyncio.wait([self._convening], timeout=ROUND_TRIP_S / 2))[1])
+        return await _stage_of(self._convening)
 
     async def _convene(self, needed: float) -> None:
-        if not (is_partial := now() < self._whole_until and _probe_bytes(needed) <= 2 * self._whole_bytes):
-            self._whole_until, self._whole_bytes = now() + TRUSTED_S / 2, _probe_bytes(needed)
-        prepare, begin = Prepare(needed, is_partial=is_partial), Begin(needed, is_partial)
-        asked = {peer: self._ctx.spawn(self._has_done(peer, prepare)) for peer in self._sharing()}
-        ready = [peer for peer, answer in asked.items() if await answer]
+        asked = {peer: self._ctx.spawn(self._await(peer, Prepare(needed))) for peer in self._sharing()}
+        stages = {peer: await stage for peer, stage in asked.items()}
+        begin, ready = Begin(needed, Stage.SITS_OUT in stages.values()), (p for p in stages if stages[p] == Stage.READY)
         await asyncio.gather(*(self._ctx.rpc.call(peer, begin, ROUND_TRIP_S, tries=2) for peer in ready))
 
-    async def _on_prepare(self, request: Prepare, sender: int) -> bool:
+    async def _on_prepare(self, request: Prepare, sender: int) -> Stage:
         part, is_busy = self._part_in(request.needed), self._preparing and not self._preparing.done()
         is_trusted = now() - self._measured_at < TRUSTED_S and _probe_bytes(part) <= self._probe_bytes
         adds_nothing = (is_trusted or self._ctx.health.is_crowded) and not self._counted_on
-        adds_nothing |= self._sits_out(request.is_partial)
-        if not (request.is_repeat or self._measuring or is_busy or adds_nothing or _is_dwarfed(part, request.needed)):
-            self._preparing = self._ctx.spawn(self._work_up_to(part))
-        return bool(self._preparing and (await asyncio.wait([self._preparing], timeout=ROUND_TRIP_S / 2))[1])
+        if not (request.is_repeat or self._measuring or is_busy or adds_nothing):
+            if self._sits_out(request.needed):
+                return Stage.SITS_OUT
+            if not _is_dwarfed(part, request.needed):
+                self._preparing = self._ctx.spawn(self._work_up_to(part))
+        return await _stage_of(self._preparing)
+
+    def _sits_out(self, needed: float) -> bool:
+        """Nobody does once the last whole round is old, or was for much less. So the next is whole again."""
+        is_covered = now() < self._whole_until and _probe_bytes(needed) <= 2 * self._whole_bytes
+        return is_covered and 0 < self._counted_on <= min(self._sits_out_up_to, SMALL_PART * self._bytes_per_s)
 
     def _on_begin(self, request: Begin, sender: int) -> bool:
         self._is_in_a_whole_round = not request.is_partial
-        self._sits_out_up_to *= request.is_partial
+        if not request.is_partial:
+            self._whole_until, self._whole_bytes = now() + TRUSTED_S / 2, _probe_bytes(request.needed)
+            self._sits_out_up_to = 0.0
         if _is_dwarfed(self._part_in(request.needed), request.needed):
-            if self._counted_on and not (self._measuring or self._sits_out(request.is_partial)):
+            if self._counted_on and not self._measuring:
                 self._ctx.spawn(self._speed_of(round(self._counted_on * _span_s(request.needed)), SEND_S))
         elif self._preparing and self._preparing.done():
             if self._preparing.result() == math.inf and not self._measuring:
                 self._measuring = self._ctx.spawn(self._take_the_last_step(self._part_in(request.needed)))
             self._preparing = None
         return True
-
-    def _sits_out(self, is_partial: bool) -> bool:
-        return is_partial and 0 < self._counted_on <= min(self._sits_out_up_to, SMALL_PART * self._bytes_per_s)
 
     def _part_in(self, needed: float) -> float:
         """One that holds little joins in all the same, or each in turn would soon have all the others send again."""
@@ -265,6 +275,10 @@ class Link:
         while sending and arrived_bytes < size_bytes:
             _, sending = await asyncio.wait(sending, return_when=asyncio.FIRST_COMPLETED)
         return bytes_per_s
+
+
+async def _stage_of(work: asyncio.Task[object] | None) -> Stage:
+    return Stage.BUSY if work and (await asyncio.wait([work], timeout=ROUND_TRIP_S / 2))[1] else Stage.READY
 
 
 def _is_dwarfed(part: float, needed: float) -> bool:
