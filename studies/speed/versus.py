@@ -2,7 +2,8 @@
 
     taskset -c 0-15 python -m studies.speed.versus kestrel-fast ray evoring old/.venv/bin/evoring --peers 15
 
-A contender is `ray` or an `evoring` command. Leave one core over, for the drill and its clients.
+A contender is `ray` or an `evoring` command, which may have a setting of the islands, as in evoring:wide=false.
+Leave one core over, for the drill and its clients.
 """
 
 import json
@@ -85,9 +86,11 @@ def _on_ray(scenario: str, options: list[str]) -> Outcome:
 
 def _drill(evoring: str, scenario: str, evaluators: int, options: list[str], account: bool) -> Outcome:
     """It reads only what every release writes alike."""
+    evoring, _, setting = evoring.partition(":")
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder, f"{scenario}.toml")
         text = (SHIPPED / file.name).read_text().replace("settle_s = 20", "settle_s = 10")
+        text = text.replace("[search.islands]", f"[search.islands]\n{setting}")
         file.write_text(text.replace("[ring]", f"[ring]\nevaluators = {evaluators}") if evaluators > 1 else text)
         command = [evoring, "drill", str(file), "--cost=burnt", "--pin", "--json", f"--logs={folder}", *options]
         found = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
