@@ -36,6 +36,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 STATUS_BEST_S = 1.0
+FULL_PAGE_PARTS = 4  # so that no step of one holds up the loop for long
 FINAL_BEST_S = 8.0  # more, at most
 COUNTS_S = 1.0
 FINAL_COUNTS_S = 2.0
@@ -292,7 +293,7 @@ class PeerApi:
     @_in_the_node
     async def full_page(self, after: str | None, partial: bool = False) -> views.FullPage:
         entries, has_more, unreachable = await self._restored(partial).listing.page(
-            parse_id(after) if after else b"", partial
+            parse_id(after) if after else b"", partial, FULL_PAGE_PARTS
         )
         summaries = await self.node.lookup.summaries([entry.label for entry in entries])
         read = list(zip(entries, summaries, strict=False))

@@ -192,7 +192,7 @@ class Routes:
         after, partial = request.query.get("after") or None, _flag(request, "partial")
         if not _flag(request, "full"):
             return await self._listing(self._api.page(after, partial), _USUAL_PAGE_ROWS, self.pages_budget)
-        self.pages_budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
+        self.pages_budget.charge(limits.FULL_PAGE_PRICE_S / 2)  # now, or hundreds would queue for a slot unpaid
         async with self._downloads.of(lambda: self._api.full_page(after, partial)) as page:
             return await send(request, as_json(page))
 

@@ -20,6 +20,7 @@ from evoring.peer.rpc.scatter_gather import WAVES_S, Query, ScatterGather
 from evoring.peer.storage.archive import Retention
 
 PAGE_ENTRIES = 2000
+STALE_SHARE = 8
 LAST_KEY = 2 ** (8 * ID_BYTES) - 1
 
 
@@ -81,6 +82,9 @@ class Listing:
         self._archive = archive
         self._register = register
         self._scatter = scatter
+        self._ids: list[bytes] = []  # in order, while clients are listing, so that a page need not look at all
+        self._changed: set[bytes] = set()  # since then
+        archive.listeners.append(self._note_change)
         ctx.rpc.serve(AskArchived, self._on_ask_archived)
         ctx.rpc.serve(AskPage, self._on_ask_page)
 
@@ -89,11 +93,14 @@ class Listing:
         replies = await self._scatter.search(AskArchived(floor, count), lambda _: False)
         return [entry.label for entry in replies.answer]
 
-    async def page(self, after: bytes, partial: bool = False) -> tuple[list[Entry], bool, int]:
-        """The next entries by id, whether there may be more, and how many peers did not answer."""
+    async def page(self, after: bytes, partial: bool = False, parts: int = 1) -> tuple[list[Entry], bool, int]:
+        """The next entries by id, whether there may be more, and how many peers did not answer.
+
+        A page that is dear to fill is cut into `parts`, of which this gives the first.
+        """
         peers = len(self._ctx.config.spans)
         fullest = max((len(segment.entries) for segment in self._archive.segments.values()), default=0)
-        span = LAST_KEY * PAGE_ENTRIES // ((fullest + 1) * peers)
+        span = LAST_KEY * PAGE_ENTRIES // ((fullest + 1) * peers * parts)
         unreachable = 0
         while True:
             last = min(LAST_KEY, int.from_bytes(after) + span)
@@ -114,10 +121,16 @@ class Listing:
         labels = self._archive.ranking[max(0, end - query.count) : end]
         return [Entry.of(label, self._ctx.me) for label in labels if not label.is_repeat]
 
+    def _note_change(self, id: bytes) -> None:
+        if self._ids:
+            self._changed.add(id)
+            if len(self._changed) > PAGE_ENTRIES + len(self._ids) // STALE_SHARE:
+                self._ids, self._changed = [], set()
+
     def _on_ask_page(self, query: AskPage, sender: int) -> list[Entry]:
-        first, last = (int.from_bytes(id[:8].ljust(8, b"\0")) for id in (query.after, query.last))
-        held = self._archive.segments.items()
-        segments = (each for (start, end), each in held if end <= start or (start <= last and first < end))
-        after, until = query.after, query.last
-        asked = [each.entries[id] for each in segments for id in each.entries if after < id <= until]
-        return query.combine([[Entry.of(each, self._ctx.me) for each in asked if not each.is_repeat]])
+        archive, after, last = self._archive, query.after, query.last
+        ids = self._ids = self._ids or sorted(id for segment in archive.segments.values() for id in segment.entries)
+        asked = {*ids[bisect.bisect(ids, after) : bisect.bisect(ids, last)]}
+        asked.update(id for id in self._changed if after < id <= last)
+        labels = (label for id in sorted(asked) if (label := archive.listed(id)) and not label.is_repeat)
+        return [Entry.of(each, self._ctx.me) for each in itertools.islice(labels, PAGE_ENTRIES)]

@@ -161,6 +161,10 @@ class ArchiveStore:
     def label(self, id: bytes) -> Label | None:
         return self._labels.get(id)
 
+    def listed(self, id: bytes) -> Label | None:
+        """Unless it is displaced."""
+        return None if id in self._displaced else self._labels.get(id)
+
     def has_weights(self, id: bytes) -> bool:
         return id not in self.bundles or self._ctx.bundles.has(self.bundles[id].name)
 
@@ -537,8 +541,15 @@ class ArchiveStore:
     def _follow_the_floor(self) -> None:
         before, self._floor = self._floor, self._register.run_state.floor.rank
         start, end = (bisect.bisect_left(self.ranking, rank) for rank in (before, self._floor))
-        for label in filter(self.is_displaced, self.ranking[start:end]):
-            self._add(label)
+        kept = []
+        for label in self.ranking[start:end]:  # all at once, since each removal would move the rest of the ranking
+            if self.is_displaced(label):
+                self._leave_the_segment(label)
+                self._displaced[label.id] = label
+                self._tell_listeners(label.id)
+            else:
+                kept.append(label)
+        self._ranking[start:end] = kept
         for label in list(self._displaced.values()) if self._floor < before else ():  # it was a fork's
             self._add(label)
         if start < end:
