@@ -55,7 +55,7 @@ def test_a_page_has_just_what_the_segments_hold_while_leaders_come_and_go(monkey
         for node in evolving(machines).values():
             held = sorted(id for segment in node.archive.segments.values() for id in segment.entries)
             page = node.listing._on_ask_page(listing.AskPage(b"\x40", b"\xc0"), 0)
-            assert [each.id for each in page] == [id for id in held if b"\x40" < id <= b"\xc0"]
+            assert [each.id for each in page] == [id for id in held if b"\x40" < id <= b"\xc0"][:100]
             assert [each.id for each in node.archive.ranking] == sorted(held, key=node.archive.label)
             seen.update(each.id for each in page)
 
