@@ -81,6 +81,7 @@ class Lifecycle:
             ctx.spawn(work)
         ctx.spawn(node.census.run())
         ctx.spawn(node.recent.run())
+        ctx.spawn(node.lineages.run())
         if ctx.run.problem.noisy:
             ctx.spawn(node.contests.run())
         await node.claims.run()

@@ -160,6 +160,7 @@ class Node:
             self.transfer.uplink,
             self.history.is_falling_behind,
             self.restart.uncopied_commits,
+            lambda: self.breeder.evaluation_s,
         )
         self.adoption = Adoption(
             ctx, self.replicator, self.state.deferred, self.state.owed, lambda: bool(self.termination.reason())
@@ -187,7 +188,7 @@ class Node:
         self.writer.on_archived = self.catalogue.acknowledge
         self.repair = Repair(ctx, self.archive, self.register, self.writer, self.offers, self.transfer)
         self.state = State(ctx, self.outbox)
-        self.lineages = Lineages(ctx, self.state, scatter, lambda: self.replica.has_orphans)
+        self.lineages = Lineages(ctx, self.state, scatter, lambda: self.replica.has_orphans, lambda: self.replicator)
         polls = SharedPolls(ctx, scatter)
         self.lookup = Lookup(ctx, self.archive, self.register, polls, self.repair, self.lineages.kept, self.transfer)
         self.room = Room(ctx, self.archive, self.index, self.writer, scatter)
@@ -348,6 +349,7 @@ class Node:
         self.progress.note_former([(owner, account_in(snapshot.manifest.head))])
         before = self.state.owed()
         self.state.adopt(snapshot)
+        self.lineages.drop_the_outdone()
         self.adoption.defer(self.state.owed().keys() - before - {each.bundle for each in self.outbox.saved()})
         self.evaluates_until = max(self.evaluates_until, now())
 

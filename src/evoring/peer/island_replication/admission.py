@@ -5,6 +5,8 @@ evaluations under way will add to that, must cross the link in well under half o
 
 Evaluations that begin at the link's pace also end at about that pace. Each therefore counts only until the link could
 have carried its result, as in a leaky bucket, and long evaluations keep any number of evaluators busy.
+What the holders lack now does not count, as far as half of the link can carry it, beside the results under way, before
+an evaluation that begins now has ended.
 
 Until some results have had a copy, the link's speed is a guess, and only the least backlog is allowed.
 """
@@ -58,7 +60,7 @@ class Admission:
     def expect(self, result_bytes: float) -> None:
         self._results, self._result_bytes = 1.0, result_bytes
 
-    def room(self, admitted: int, copies: dict[int, Manifest]) -> float:
+    def room(self, admitted: int, copies: dict[int, Manifest], evaluation_s: float) -> float:
         """`copies` has the version of each holder that must keep up."""
         bytes_per_s, each_bytes = self._uplink.bytes_per_s, len(copies) * self.result_bytes
         carried = (now() - self._asked_at) * bytes_per_s / each_bytes if each_bytes else 0.0
@@ -67,7 +69,9 @@ class Admission:
         self._admitted, self._asked_at = admitted, now()
         if not each_bytes:
             return math.inf
-        backlog_bytes = sum(map(self._lacking_bytes, copies.values())) + self._in_the_bucket * each_bytes
+        spare_bytes = max(0.0, (evaluation_s - BACKLOG_S) * bytes_per_s / 2 - self.coming(admitted) * each_bytes)
+        lacking_bytes = max(0.0, sum(map(self._lacking_bytes, copies.values())) - spare_bytes * self.is_proven)
+        backlog_bytes = lacking_bytes + self._in_the_bucket * each_bytes
         return (max(BACKLOG_S * bytes_per_s * self.is_proven, LEAST_BACKLOG_BYTES) - backlog_bytes) // each_bytes + 1
 
     def coming(self, admitted: int) -> int:

@@ -36,7 +36,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from evoring.model.record import Bundle
+from evoring.model.record import Bundle, Record
 from evoring.peer.context import Context
 from evoring.peer.island_replication import witness
 from evoring.peer.island_replication.admission import Admission
@@ -107,6 +107,7 @@ class Replicator:
         uplink: Uplink,
         is_history_behind: Callable[[], bool],
         uncopied_commits: Callable[[], int],
+        evaluation_s: Callable[[], float],
     ) -> None:
         """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
         self.is_running = False
@@ -124,6 +125,7 @@ class Replicator:
         self._last_room = 0, math.inf  # what `room` was last asked, and gave
         self._is_history_behind = is_history_behind
         self._uncopied_commits = uncopied_commits
+        self._evaluation_s = evaluation_s
         self._committed: _Taken | None = None
         self._tried: _Taken | None = None  # the last version whose commit has ended, one way or the other
         self._batches = self._saved_batches = 0
@@ -143,6 +145,7 @@ class Replicator:
         self._prompt: dict[int, None] = ctx.members.by_peer()  # holders that confirmed their last version at once
         self._refusing: dict[int, None] = ctx.members.by_peer()
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
+        self._new_since: dict[int, float] = ctx.members.by_peer()  # holders that have never been current
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
         self._first = ctx.me  # the last holder to get a first copy
@@ -188,6 +191,17 @@ class Replicator:
         times |= {peer: each.taken_at for peer, each in self._confirmed.items()}
         return min((time for peer, time in times.items() if self._is_healthy(peer)), default=now())
 
+    def is_a_copied_best(self, record: Record) -> bool:
+        """Whether it would outlast this disk and any one holder, or this zone."""
+        members, heads = self._ctx.members, {peer: each.manifest.head for peer, each in self._confirmed.items()}
+        having = [
+            peer
+            for peer, head in heads.items()
+            if record.ref in head.lineage_bests and record.bundle not in head.lacking and members.is_alive(peer)
+        ]
+        is_apart = any(map(self._ctx.is_remote, having)) or len(self._ctx.config.zones) <= 1
+        return len(having) >= min(SAFE_COPIES, members.size - 1) and is_apart
+
     def room(self, admitted: int) -> float:
         """How many more evaluations may be under way, or under 0 if too many are.
 
@@ -195,9 +209,10 @@ class Replicator:
         """
         copies = {peer: taken.snapshot.manifest for peer, (taken, _) in self._sending.items()}  # a new holder's base
         copies |= {peer: each.manifest for peer, each in self._confirmed.items()}
-        healthy = sorted(filter(self._is_healthy, copies), key=lambda peer: copies[peer].version.step)
+        kept_up = (peer for peer in copies if self._is_healthy(peer) and not self._is_catching_up(peer))
+        healthy = sorted(kept_up, key=lambda peer: copies[peer].version.step)
         awaited = healthy if self._ctx.members.margin >= 0 else healthy[-1:]
-        room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited})
+        room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited}, self._evaluation_s())
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
         is_behind = is_behind or self._has_long_had_no_copy()
         if self._ctx.members.margin >= 0 and self._needs_the_link():
@@ -235,12 +250,18 @@ class Replicator:
     def _is_falling_behind(self, holder: int) -> bool:
         """One that is mute may be cut off, and would gain nothing if this peer paused (P7)."""
         confirmed = self._confirmed.get(holder)
-        if confirmed and confirmed.batches == self._batches:
+        if (confirmed and confirmed.batches == self._batches) or self._is_catching_up(holder):
             return False
         since = confirmed.taken_at if confirmed else self._sending[holder][0].time
         if not self._confirmed:
             since -= self._uncopied_commits() * COMMIT_EVERY_S
         return now() - since > FALLING_BEHIND_S and self._is_healthy(holder) and not self._ctx.health.is_mute(holder)
+
+    def _is_catching_up(self, holder: int) -> bool:
+        """A new holder has the time of two evaluations more, if the others are current. A pause would show no sooner."""
+        if now() - self._new_since.get(holder, -math.inf) > 2 * self._evaluation_s():
+            return False
+        return now() - self._confined_since < LAGGING_S
 
     def _has_long_had_no_copy(self) -> bool:
         """Whatever keeps the results from a holder that answers and has a sound disk."""
@@ -604,6 +625,8 @@ class Replicator:
             if stored == Stored.YES and now() - began < PROMPT_S:
                 self._prompt[holder] = None
         else:
+            if self._confirmed:
+                self._new_since.setdefault(holder, now())
             await self._take_from(holder, None)
         if stored == Stored.LACKS_THE_BASE:
             willing = [peer for peer in self.holders() if peer not in self._refusing]
@@ -621,6 +644,8 @@ class Replicator:
             if self._last_room[1] <= 0 and now() - began > DELTA_S:
                 self.hurry.set()  # it has missed its turn
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
+            if now() - taken.time < LAGGING_S:
+                self._new_since.pop(holder, None)
             self._refusing.pop(holder, None)
             self._overdue.pop(holder, None)
             self._pushed.pop(holder, None)

@@ -1,8 +1,13 @@
 """The best of each lineage, read from the peers that made them.
 
 They are island state and no part of the leaderboard or the archive, so P2 covers them, and P1 and P8 are untouched.
+
+Each peer keeps the bests of its own leading lineages, and most of those are far behind the ring's. Large weights would
+be most of every copy of its state. So the first live peer keeps polling for the leading bests that have their copies,
+and each poll tells what the last one found. A peer drops a best with a bundle that those outdo, once no island has it.
 """
 
+import asyncio
 import itertools
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -10,9 +15,13 @@ from typing import NamedTuple
 from evoring.model import views
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.rpc.calls import Message
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
 from evoring.peer.search.state import State
+
+LEADING = 32  # lineages of the ring whose bests keep their bundles
+POLL_S = 5.0
 
 
 class LineageBest(NamedTuple):
@@ -59,14 +68,53 @@ class AskLineages(Query[Bests], frozen=True):
         return Bests([each for each in bests if each.id in ids], alive)
 
 
+class AskCopied(AskLineages, frozen=True):
+    awaits_the_slow = False
+    leading: list[LineageBest]  # as the last poll found them
+
+
 class Lineages:
-    def __init__(self, ctx: Context, state: State, scatter: ScatterGather, has_orphans: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        ctx: Context,
+        state: State,
+        scatter: ScatterGather,
+        has_orphans: Callable[[], bool],
+        replicator: Callable[[], Replicator],
+    ) -> None:
+        self._leading: list[LineageBest] = []
+        self._replicator = replicator
         self._has_orphans = has_orphans
         self._ctx = ctx
         self._state = state
         self._islands = state.islands
         self._scatter = scatter
         ctx.rpc.serve(AskLineages, self._on_ask)
+        ctx.rpc.serve(AskCopied, self._on_ask_copied)
+
+    async def run(self) -> None:
+        ctx, leading = self._ctx, list[LineageBest]()
+        await ctx.bundles.in_use.wait()
+        while True:
+            await asyncio.sleep(ctx.tick_in(POLL_S))
+            if ctx.members.alive()[:1] == [ctx.me] and not ctx.health.is_overloaded:
+                leading = (await self._scatter.poll(AskCopied(LEADING, leading))).answer.bests
+            else:
+                leading = []
+
+    def drop_the_outdone(self) -> None:
+        rows, by_lineage = best_of_each(self._leading), {each.lineage: each for each in self._leading}
+        last = rows[-1] if len(rows) >= LEADING else None
+        for record in [each for each in self._islands.bests.values() if each.bundle and each.id not in self._islands]:
+            best = LineageBest.of(record, self._ctx.sign)
+            if best.score < (by_lineage.get(best.lineage) or last or best).score:
+                self._islands.drop(record)
+
+    def _on_ask_copied(self, query: AskCopied, sender: int) -> Bests:
+        self._leading = query.leading
+        self.drop_the_outdone()
+        copied = filter(self._replicator().is_a_copied_best, self._islands.bests.values())
+        return query.combine([Bests([LineageBest.of(record, self._ctx.sign) for record in copied], set())])
 
     async def top(self, count: int) -> Replies[Bests]:
         return await self._scatter.search(AskLineages(count), lambda _: False)
