@@ -141,7 +141,7 @@ def test_neighbours_behind_the_same_uplink_do_not_vouch_for_it(monkeypatch, peer
 
 
 def test_quick_loans_to_a_neighbour_do_not_vouch_for_the_link(monkeypatch):
-    monkeypatch.setattr("evoring.peer.replication.lending.Lender.bytes_per_s", 1e9)
+    monkeypatch.setattr("evoring.peer.replication.scheduler.Scheduler.bytes_per_s", 1e9)
 
     async def script(stage, machines):
         def ask():

@@ -4,7 +4,8 @@ import asyncio
 from random import Random
 
 from evoring.model.search import ArchiveSettings
-from evoring.peer.replication.credit import BATCH_BYTES, Priority
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.scheduler import BATCH_BYTES
 from evoring.peer.replication.transfer import SLOTS_OUT, Blob
 from evoring.peer.rpc.calls import Rpc
 from evoring.proving.faults import BadNetwork

@@ -1,7 +1,7 @@
 """A start that has lost work tells the history how much, as the count no longer shows it."""
 
 from evoring.peer.ports import History
-from evoring.peer.replication.credit import BATCH_BYTES, Uplink
+from evoring.peer.replication.scheduler import BATCH_BYTES, Scheduler
 from evoring.proving.faults import Kill
 from tests.peer.fixtures.poor_links import SHAPE, SMALL, delay_large_messages
 from tests.peer.watched import calm, evolving, watch
@@ -20,7 +20,7 @@ def test_the_history_hears_of_the_evaluations_that_no_copy_had(monkeypatch):
 
     monkeypatch.setattr(History, "add_descent", lambda _, peer, descent: descents.append(descent))
     delay_large_messages(monkeypatch, stall)
-    monkeypatch.setattr(Uplink, "room_bytes", lambda *_: BATCH_BYTES)  # or small chunks would get through
+    monkeypatch.setattr(Scheduler, "room_bytes", lambda *_: BATCH_BYTES)  # or small chunks would get through
     faults = (Kill(at_s=25, for_s=1, victims=(1,), disk="empty"),)
     watch(calm(4, SMALL, workload=SHAPE, duration_s=35, faults=faults), look, 0.2, must_pass=False)
     session, evaluations = next(iter(made.items()))

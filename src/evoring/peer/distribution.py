@@ -19,8 +19,8 @@ from evoring.model.generations import Advance, Generation, Header, Score, Step, 
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.orders import WITHDRAWN, Bred, Breed, Failed, Output
-from evoring.peer.replication.credit import Uplink
 from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.scheduler import Scheduler
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.rpc.hubs import Hub, usual_hub
 from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, ScatterGather
@@ -66,7 +66,7 @@ class Owner:
         scatter: ScatterGather,
         state: State,
         breeder: Breeder,
-        uplink: Uplink,
+        uplink: Scheduler,
         evaluations: Callable[[], int],
     ) -> None:
         """`evaluations()` are the ring's."""

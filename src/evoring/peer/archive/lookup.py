@@ -21,7 +21,7 @@ from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.consensus.register import BRING_BACK, Register
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
-from evoring.peer.replication.credit import Priority
+from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.records import as_blob, pull_one
 from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s

@@ -30,9 +30,9 @@ from evoring.peer.membership.config import Version as ConfigVersion
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.replication.bundles import SMALL_BYTES
-from evoring.peer.replication.credit import Priority
 from evoring.peer.replication.keeper import Confirmation, Keeper
 from evoring.peer.replication.offers import SLOW_JOB_S, Offers, Stored
+from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.records import as_blob
 from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.storage.archive import Retention
@@ -73,6 +73,7 @@ class Repair(Keeper[Span, Version]):
         self._archive = archive
         self._register = register
         self._writer = writer
+        self._uplink = transfer.uplink
         self._ring_due = now() + RING_START_S
         self._offers_due = now() + OFFERS_WITHIN_S
         self._config = ctx.config
@@ -199,7 +200,7 @@ class Repair(Keeper[Span, Version]):
         """Stand-ins for one that is fetching bundles at a fair pace would only take the link from it."""
         bundles, segment = self._archive.bundles, self._archive.segments.get(span)
         size_bytes = sum(each.size for id, each in bundles.items() if segment and id in segment.entries)
-        return SLOW_JOB_S + size_bytes / max(FAIR_SHARE * self._ctx.bundles.lender.bytes_per_s, LEAST_BYTES_PER_S)
+        return SLOW_JOB_S + size_bytes / max(FAIR_SHARE * self._uplink.bytes_per_s, LEAST_BYTES_PER_S)
 
     async def _look(self) -> None:
         await super()._look()

@@ -36,7 +36,7 @@ from evoring.peer.consensus.run_state import Best, RunState
 from evoring.peer.context import Context
 from evoring.peer.membership.holders import Rule
 from evoring.peer.replication.bundles import Got
-from evoring.peer.replication.credit import Priority
+from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.records import first_that_fit, pull_one
 from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s

@@ -15,7 +15,7 @@ import itertools
 import math
 
 from evoring.peer.island_replication.manifest import Manifest, SavedState
-from evoring.peer.replication.credit import Uplink
+from evoring.peer.replication.scheduler import Scheduler
 from evoring.peer.waiting import now
 
 BACKLOG_S = 4.0
@@ -26,7 +26,7 @@ KEPT_SHARE = 0.7  # of the earlier results' weight in the estimate, at each vers
 class Admission:
     is_proven = False  # the link's speed, by a copy of some results
 
-    def __init__(self, uplink: Uplink) -> None:
+    def __init__(self, uplink: Scheduler) -> None:
         self._uplink = uplink
         self._latest: SavedState | None = None
         self._gained: dict[bytes, tuple[int, int]] = {}  # by ref, oldest first: the step that brought it, and its size

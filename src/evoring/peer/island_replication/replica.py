@@ -25,8 +25,8 @@ from evoring.peer.island_replication.replicator import CACHED_INCARNATIONS, COPI
 from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.replication.bundles import Got
-from evoring.peer.replication.credit import Priority
 from evoring.peer.replication.offers import UNSYNCED_BYTES, Answer, Offers, Stored
+from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.records import intact_records
 from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.storage.store import Unreadable

@@ -49,10 +49,11 @@ from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.ports import BEAT_S
-from evoring.peer.replication.credit import Priority, Uplink
 from evoring.peer.replication.crossing import LARGE_BYTES
 from evoring.peer.replication.offers import Offers, Stored
+from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.records import first_that_fit
+from evoring.peer.replication.scheduler import Scheduler
 from evoring.peer.replication.transfer import Blob, Wanted
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.waiting import AutoResetEvent, now, resolve
@@ -104,7 +105,7 @@ class Replicator:
         take_snapshot: Callable[[tuple[int, ...]], SavedState],
         take_from: Callable[[int, Session | None], Awaitable[bool]],
         offers: Offers,
-        uplink: Uplink,
+        uplink: Scheduler,
         is_history_behind: Callable[[], bool],
         uncopied_commits: Callable[[], int],
         evaluation_s: Callable[[], float],
@@ -153,10 +154,8 @@ class Replicator:
         self._redirected: dict[int, None] = ctx.members.by_peer()  # to a newer version, since they last confirmed one
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
-        ctx.bundles.lender.priority_of_copy, ctx.bundles.lender.is_remote = self.priority_of, ctx.is_remote
         ctx.rpc.is_reserved = self._needs_the_link
-        uplink.awaits_a_first_copy = lambda: self._uncopied_since < math.inf and self._has_a_sound_holder()
-        uplink.has_a_late_first_copy = lambda: Priority.LATE_FIRST_COPY in map(self.priority_of, self._sending)
+        uplink.priority_of_copy, uplink.islands_need = self.priority_of, self._need
         uplink.crossing.on_overdue = self._review_the_room
         uplink.crossing.on_migrant = self._note_a_migrant
         ctx.rpc.serve(AskHeirs, lambda *_: self.holders() if self.is_running else None)
@@ -258,7 +257,7 @@ class Replicator:
         return now() - since > FALLING_BEHIND_S and self._is_healthy(holder) and not self._ctx.health.is_mute(holder)
 
     def _is_catching_up(self, holder: int) -> bool:
-        """A new holder has the time of two evaluations more, if the others are current. A pause would show no sooner."""
+        """While the others are current, a new holder has the time of two evaluations. A pause would show too late."""
         if now() - self._new_since.get(holder, -math.inf) > 2 * self._evaluation_s():
             return False
         return now() - self._confined_since < LAGGING_S
@@ -391,6 +390,12 @@ class Replicator:
         if holder == first:
             return Priority.LATE_FIRST_COPY if taken_at and now() - newest > FIRST_COPY_S else Priority.FIRST_COPY
         return Priority.LATE_COPIES if now() - taken_at.get(holder, now()) > OUTDATED_S else Priority.FURTHER_COPIES
+
+    def _need(self) -> Priority:
+        """A first copy is late though its batch set out in good time. One that is still to come outranks leaders."""
+        if Priority.LATE_FIRST_COPY in map(self.priority_of, self._sending):
+            return Priority.LATE_FIRST_COPY
+        return Priority.LATE_COPIES if self._uncopied_since < math.inf and self._has_a_sound_holder() else Priority.BEST
 
     def _kept_first(self) -> int | None:
         """On a congested link one holder gets every first copy, since another would need the same results again."""
@@ -553,7 +558,7 @@ class Replicator:
         return members.distance(members.positions[self._ctx.me], peer) >= FAR_PLACES
 
     def _is_lagging(self, peer: int) -> bool:
-        if self._ctx.bundles.lender.serves(peer):
+        if self._uplink.serves(peer):
             return False
         over_s = now() - self._lags_from(peer) if peer in self._confirmed else 0.0
         return over_s > 0 and over_s > self._ctx.health.slack_s
@@ -687,7 +692,7 @@ class Replicator:
             if once_within_s:
                 unanswered.enter_context(self._uplink.crossing.carrying(holder))
             if size_bytes and (is_pulled or self._ctx.is_remote(holder)):
-                offered.enter_context(self._uplink.used_by(self.priority_of(holder)))
+                offered.enter_context(self._uplink.used_by(self.priority_of(holder), holder))
             stored = await self._offers.make(holder, delta, on_news, once_within_s)
         doubt.cancel()
         if stored is None and size_bytes:

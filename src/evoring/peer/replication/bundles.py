@@ -23,16 +23,7 @@ from evoring.model.record import Bundle
 from evoring.peer.membership.members import Members
 from evoring.peer.ports import Bundles, DiskError
 from evoring.peer.replication.deadlines import SYNC_BYTES_PER_S, Deadlines, DiskHangs
-from evoring.peer.replication.lending import (
-    ANSWER_S,
-    QUANTUM_BYTES,
-    TURNS_BYTES,
-    Borrow,
-    Lender,
-    Return,
-    Turn,
-    share_of_a_turn,
-)
+from evoring.peer.replication.lending import ANSWER_S, QUANTUM_BYTES, TURNS_BYTES, Borrow, Return, Turn, share_of_a_turn
 from evoring.peer.replication.priority import Priority
 from evoring.peer.rpc.calls import Rpc, Stranger
 from evoring.peer.storage.store import Store
@@ -90,7 +81,6 @@ class Fetcher:
     ) -> None:
         self.port = port
         self.has = port.has
-        self.lender = Lender(rpc, port)
         self.deadlines = Deadlines(store, tasks)
         self.in_use = asyncio.Event()  # this search has bundles
         self.no_room_at = -math.inf

@@ -24,10 +24,10 @@ from evoring.peer.membership.gossip import Gossip, SyncTable
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
 from evoring.peer.replication import hand_over
-from evoring.peer.replication.credit import Priority
 from evoring.peer.replication.history import HistoryCopies
 from evoring.peer.replication.lending import Borrow, Return
 from evoring.peer.replication.offers import Offers
+from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.records import first_that_fit
 from evoring.peer.replication.transfer import Blob, Pull, Received, Transfer, Wanted
 from evoring.peer.rpc.calls import ANYONE
@@ -87,7 +87,7 @@ class Courier:
     async def _wait(self, must_exit: asyncio.Event) -> None:
         seen, ends = set[object](), now() + PATIENCE_S
         while self._left() and now() < ends:
-            progress = len(self._left()), len(self._pulls), self._ctx.bundles.lender.lent_bytes
+            progress = len(self._left()), len(self._pulls), self._transfer.uplink.lent_bytes
             if must_exit.is_set():
                 ends = min(ends, now() + HURRIED_S)
             elif progress not in seen:

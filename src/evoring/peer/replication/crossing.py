@@ -1,18 +1,16 @@
-"""Tells whether the link to the other zones is congested, and then leaves it to the first copies of islands (P9).
+"""Tells whether the link to the other zones is congested (P9).
 
 All the peers of a zone share that link, so a speed that one of them has measured may be wrong a second later. It counts
 as congested as soon as anything has been on it for too long, without waiting for that to arrive.
 
-What is sent cannot be taken back, and the link knows no priorities. So whatever can wait commits few bytes at a time:
-a *window* of about what the link has lately carried in a round trip. It goes without credit only while no payload is
-*doubtful*, which is later than usual and not yet overdue. On a congested link it waits for first copies, and goes one
-batch at a time. A large migrant, which the next first copy must carry, waits for a sign that the link still works.
+A payload is *doubtful* once it is later than usual. The *window* is about what the link has lately carried in a round
+trip. A large migrant, which the next first copy must carry, waits for a sign that the link still works.
 """
 
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import Callable, Iterator
 
 from evoring.peer.context import Context
 from evoring.peer.waiting import now, resolve
@@ -23,7 +21,7 @@ FADING_S = 0.25
 LEAST_WINDOW_BYTES, CONGESTED_WINDOW_BYTES = 32_000, 8_000
 LARGE_BYTES = 100_000  # of one candidate
 OVERDUE_S = 0.5
-STILL_FULL_S = 0.3  # a payload that takes longer shows that the congestion is not over
+FULL_S = 0.3  # a payload that takes longer has waited for the link
 CONGESTED_FOR_S = 10.0
 CATCH_UP_S = 15.0  # from its start, the link is left to the first copies of the whole zone
 CATCH_UP_PER_DELAY = 4  # but for less if no payload was very late, or late copies would keep yielding to themselves
@@ -33,7 +31,7 @@ LOOK_S = 0.1
 
 class Crossing:
     def __init__(self, ctx: Context) -> None:
-        self.is_remote = ctx.is_remote
+        self._is_remote = ctx.is_remote
         self.on_overdue: Callable[[], None] = lambda: None
         self.on_migrant: Callable[[], None] = lambda: None
         self._members = ctx.members
@@ -43,8 +41,6 @@ class Crossing:
         self._longest_s = 0.0  # that a payload has taken in this congestion
         self._carried_bytes, self._carried_at = 0.0, -math.inf  # a sum that fades
         self._next_arrival: asyncio.Future[None] | None = None
-        self._turns: list[bool] = []  # for each batch under way that is not urgent: whether it can wait
-        self._was_slow: dict[int, bool] = ctx.members.by_peer()  # by receiver: its last payload
         self._congested_since = self._congested_until = -math.inf
 
     @property
@@ -82,7 +78,7 @@ class Crossing:
     @contextlib.contextmanager
     def carrying(self, receiver: int, size_bytes: int = 0) -> Iterator[None]:
         """From when a large payload is sent until its receiver has answered, or is found to be down."""
-        if not self.is_remote(receiver):
+        if not self._is_remote(receiver):
             yield
             return
         if not self.is_congested:
@@ -94,10 +90,9 @@ class Crossing:
         try:
             yield
             self._carried_bytes, self._carried_at = self._carried_lately() + size_bytes, now()
-            self._was_slow[receiver] = now() - sent_at > STILL_FULL_S
             if self._next_arrival and not self.is_doubtful:
                 resolve(self._next_arrival, None)
-            if self.is_congested and now() - sent_at > STILL_FULL_S and self._members.is_alive(receiver):
+            if self.is_congested and now() - sent_at > FULL_S and self._members.is_alive(receiver):
                 self._congested_until = now() + CONGESTED_FOR_S
                 self._longest_s = max(self._longest_s, now() - sent_at)
         finally:
@@ -114,29 +109,3 @@ class Crossing:
             return False
         self.on_migrant()
         return True
-
-    @contextlib.asynccontextmanager
-    async def turn(
-        self, receiver: int, can_wait: bool, must_yield: Callable[[], bool], is_second: Callable[[], bool]
-    ) -> AsyncIterator[bool]:
-        """For a batch that is not urgent. Gives False if its turn did not come, and it may only be a token."""
-        ends, doubts_until = now() + LONGEST_WAIT_S, now() + OVERDUE_S
-
-        def may_go() -> bool:
-            if not self.is_remote(receiver):
-                return True
-            if is_second() and now() < ends - LONGEST_WAIT_S / 2:
-                return False
-            if self.is_congested and can_wait:
-                return not (must_yield() or self._turns or self.is_catching_up)
-            if self.is_congested:  # one slow receiver must not hold up the repair of the others (P1)
-                return not (must_yield() or (False in self._turns and self._was_slow.get(receiver)))
-            return not (can_wait and self._oldest_s > self._doubtful_s and now() < doubts_until)
-
-        while not may_go() and now() < ends:
-            await asyncio.sleep(LOOK_S)
-        is_counted = (has_turn := may_go()) and self.is_remote(receiver)
-        self._turns += [can_wait] * is_counted
-        yield has_turn
-        if is_counted:
-            self._turns.remove(can_wait)

@@ -27,9 +27,10 @@ from evoring.model.history import ROTATED, order_of
 from evoring.peer.context import Context
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.replication.credit import Credit, Priority
 from evoring.peer.replication.keeper import RETRY_S, Confirmation, Keeper
 from evoring.peer.replication.offers import Answer, Offers, Stored
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.slots import Slots
 from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.rpc.calls import Reply, Request
 from evoring.peer.waiting import now
@@ -93,7 +94,7 @@ class HistoryCopies(Keeper[str, int]):
         self._unreadable_since: dict[str, float] = {}
         self._reading_since: list[float] = []
         self._new_rows_since: dict[tuple[str, int], float] = {}  # by file and holder, while they are being offered
-        self._turns, self._turns_of_new_rows = Credit(FILES_AT_ONCE), Credit(FILES_AT_ONCE)
+        self._turns, self._turns_of_new_rows = Slots(FILES_AT_ONCE), Slots(FILES_AT_ONCE)
         self._has_told_of_rotation = False
         self._began = self._audited_at = -math.inf
         self._listed_at = now()

@@ -23,8 +23,9 @@ from msgspec.structs import replace
 from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
-from evoring.peer.replication.credit import BATCH_BYTES, TOKEN_BYTES, Credit, Priority, Uplink
-from evoring.peer.replication.crossing import Crossing
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.scheduler import BATCH_BYTES, TOKEN_BYTES, Scheduler
+from evoring.peer.replication.slots import Slots
 from evoring.peer.rpc.calls import ANYONE, Message, Request, transfer_timeout_s
 from evoring.peer.waiting import now, resolve
 
@@ -108,10 +109,10 @@ class Transfer:
     def __init__(self, ctx: Context) -> None:
         self.listeners: list[Callable[[Pull, int], None]] = []  # told of each pull that is served, and for whom
         self._ctx = ctx
-        self._in, self._out = Credit(SLOTS_IN), Credit(SLOTS_OUT)
+        self._in, self._out = Slots(SLOTS_IN), Slots(SLOTS_OUT)
         # By kind of set, so that a pull which waits at a sender in another zone holds up no more urgent one.
-        self._in_across: defaultdict[str, Credit] = defaultdict(lambda: Credit(SLOTS_IN))
-        self.uplink = Uplink(ctx.members.by_peer(), Crossing(ctx), lambda: ctx.bundles.lender.bytes_per_s)
+        self._in_across: defaultdict[str, Slots] = defaultdict(lambda: Slots(SLOTS_IN))
+        self.uplink = Scheduler(ctx)
         self._numbers = itertools.count(ctx.session)
         self._sources: dict[str, _Source] = {}
         self._serving: dict[int, tuple[int, asyncio.Future[None]]] = {}  # by pull: the attempt, and its report
@@ -214,7 +215,6 @@ class Transfer:
         source, wanted = self._sources[pull.set[0]], Wanted(pull.set[1], pull.names, receiver)
         priority, reported = source.priority(wanted), self._serving[pull.number][1]
         async with contextlib.AsyncExitStack() as held:
-            held.enter_context(self.uplink.used_by(priority))
             if not (has_turn := await held.enter_async_context(self.uplink.turn(priority, receiver))):
                 pull = replace(pull, room_bytes=TOKEN_BYTES)
             async with source.reads:

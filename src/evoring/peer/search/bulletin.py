@@ -22,7 +22,7 @@ from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.ports import MergeRungs, RungLine
-from evoring.peer.replication.credit import Uplink
+from evoring.peer.replication.scheduler import Scheduler
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.search.islands import OPEN
 from evoring.peer.search.state import State
@@ -72,7 +72,7 @@ class Bulletin:
         evaluation_s: Callable[[], float],
         ring_evaluations: Callable[[], int],
         copied_until: Callable[[], float],
-        uplink: Uplink,
+        uplink: Scheduler,
     ) -> None:
         self.notes: dict[bytes | RungLine, Posted] = {}  # the oldest first
         self._ctx = ctx
