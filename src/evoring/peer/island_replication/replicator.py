@@ -146,7 +146,7 @@ class Replicator:
         self._prompt: dict[int, None] = ctx.members.by_peer()  # holders that confirmed their last version at once
         self._refusing: dict[int, None] = ctx.members.by_peer()
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
-        self._new_since: dict[int, float] = ctx.members.by_peer()  # holders that have never been current
+        self._new_since: dict[int, float] = {}  # holders that have never been current
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
         self._first = ctx.me  # the last holder to get a first copy
@@ -581,6 +581,7 @@ class Replicator:
         if taken is None or now() - taken.time > CURRENT_S + COMMIT_WAIT_S * (every_s != BEAT_S):
             taken = self._take(holders)
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
+        self._new_since = {peer: since for peer, since in self._new_since.items() if peer in holders}
         if taken.snapshot.manifest.head.bundles:  # a stand-in of a moment might go on fetching for a minute
             self._ctx.rpc.tell([peer for peer in self._sending if peer not in holders], Withdraw())
         turn, turns = round(self._ctx.wall_clock() / (every_s or 1)), min(max(len(holders), LEAST_COPIES), COPIES)

@@ -39,6 +39,7 @@ class Crossing:
         self._doubtful_s = DOUBTFUL_S  # by the slack of when the link was last idle
         self._sent: list[tuple[float, int]] = []  # when and to whom, of the payloads on the link, oldest first
         self._longest_s = 0.0  # that a payload has taken in this congestion
+        self._overdue_bytes_per_s = 0.0  # of the last such payload in this congestion
         self._carried_bytes, self._carried_at = 0.0, -math.inf  # a sum that fades
         self._next_arrival: asyncio.Future[None] | None = None
         self._congested_since = self._congested_until = -math.inf
@@ -68,9 +69,13 @@ class Crossing:
         return now() < self._congested_since + min(CATCH_UP_PER_DELAY * delay_s, CATCH_UP_S)
 
     def window_bytes(self, receiver: int) -> float:
-        """A burst must not leave it wide, so the speed is that of the last moment."""
+        """A burst must not leave it wide, so the speed is that of the last moment.
+
+        A link that other peers keep full never looks quick. There it goes by the share that a large payload has got.
+        """
         carried_bytes = self._carried_lately() / FADING_S * (WINDOW_S + self._health.slack_for(receiver))
-        return max(carried_bytes, CONGESTED_WINDOW_BYTES if self.is_congested else LEAST_WINDOW_BYTES)
+        least_bytes = max(CONGESTED_WINDOW_BYTES, WINDOW_S * self._overdue_bytes_per_s)
+        return max(carried_bytes, least_bytes if self.is_congested else LEAST_WINDOW_BYTES)
 
     def _carried_lately(self) -> float:
         return self._carried_bytes * math.exp((self._carried_at - now()) / FADING_S)
@@ -82,7 +87,8 @@ class Crossing:
             yield
             return
         if not self.is_congested:
-            self._congested_since, self._longest_s = now(), 0.0  # if it turns out to be
+            self._congested_since = now()  # if it turns out to be
+            self._longest_s = self._overdue_bytes_per_s = 0.0
         if not self._sent:
             self._doubtful_s = DOUBTFUL_S + self._health.slack_for(receiver)
         self._sent.append((sent_at := now(), receiver))
@@ -90,6 +96,8 @@ class Crossing:
         try:
             yield
             self._carried_bytes, self._carried_at = self._carried_lately() + size_bytes, now()
+            if size_bytes and now() - sent_at > OVERDUE_S:
+                self._overdue_bytes_per_s = size_bytes / (now() - sent_at)
             if self._next_arrival and not self.is_doubtful:
                 resolve(self._next_arrival, None)
             if self.is_congested and now() - sent_at > FULL_S and self._members.is_alive(receiver):
