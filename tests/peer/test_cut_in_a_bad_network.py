@@ -6,6 +6,7 @@ import pytest
 
 from evoring.peer.island_replication.admission import Admission
 from evoring.peer.rpc.health import Health
+from evoring.peer.search.migration import Migration
 from evoring.proving.faults import BadNetwork, Partition
 from evoring.proving.generate import generate
 from evoring.proving.history import Evaluation
@@ -36,6 +37,16 @@ def test_a_peer_that_waits_for_its_link_goes_on_when_a_holder_falls_mute_though_
     def look(stage, machines):
         if stage.now() > 10:
             monkeypatch.setattr(Admission, "room", lambda *_: 0)
+            monkeypatch.setattr(Health, "is_mute", lambda _, peer: peer == 1)
+
+    run = watch(calm(4, warm_up=0, duration_s=35, settle_s=1), look, must_pass=False)
+    assert {each.peer for each in run.history.all(Evaluation) if 25 < each.end < 35} == {0, 2, 3}
+
+
+def test_so_does_one_that_waits_for_its_leaders_to_be_delivered(monkeypatch):
+    def look(stage, machines):
+        if stage.now() > 10:
+            monkeypatch.setattr(Migration, "is_behind", True)
             monkeypatch.setattr(Health, "is_mute", lambda _, peer: peer == 1)
 
     run = watch(calm(4, warm_up=0, duration_s=35, settle_s=1), look, must_pass=False)

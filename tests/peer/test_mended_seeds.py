@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate
@@ -11,4 +12,11 @@ from evoring.proving.sim import simulate
 @pytest.mark.parametrize("name", ["idle-smaller-side", "late-recount", "incomplete-front", "repeats-of-each-objective"])
 def test_a_mended_scenario_keeps_every_promise(name):
     run = simulate(load(str(Path(__file__).with_name(f"{name}.toml"))))
+    assert not (run.errors or run.report.not_applied or any(each.breaches for each in run.report.verdicts)), run.failure
+
+
+@pytest.mark.parametrize("offset", range(4))
+def test_peers_with_large_weights_leave_in_time_while_newcomers_fetch_their_shares(offset):
+    scenario = load(str(Path(__file__).with_name("missed-notice.toml")))
+    run = simulate(replace(scenario, seed=scenario.seed + offset))
     assert not (run.errors or run.report.not_applied or any(each.breaches for each in run.report.verdicts)), run.failure

@@ -1,5 +1,6 @@
 """Reads wait for the peers that they ask, however far away, and poll the ring only when the best has changed."""
 
+import asyncio
 from collections import Counter
 from random import Random
 from statistics import median
@@ -13,9 +14,11 @@ from evoring.peer.consensus.best import BestReader
 from evoring.peer.consensus.committee import committee, meets_every_read_quorum, next_committee
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY
+from evoring.peer.rpc.hubs import Hub, usual_hub
 from evoring.proving.faults import Fault
 from evoring.proving.history import Call
 from evoring.proving.workload import Shape
+from tests.peer.fixtures.configure import follow
 from tests.peer.watched import calm, evolving, watch
 
 PEERS = 48
@@ -105,3 +108,21 @@ def test_a_committee_with_a_former_voter_gives_way_to_another_that_is_up():
     assert not committee(voters, named) - voters
     following = next_committee(voters, named, down, NOBODY, lambda _: "")
     assert committee(voters, following) == following and not following & down
+
+
+def test_a_reader_in_a_small_ring_waits_only_once_for_a_hub_that_has_vanished():
+    hubs = []
+    scenario = calm(9, IslandSettings(count=1, population=2, founders=2), duration_s=20, settle_s=1)
+    ring, machines = replace(scenario.ring, sites=3), replace(scenario.machines, site_round_trip_s=0.06)
+
+    async def script(stage, machines):
+        await asyncio.sleep(12)
+        nodes = evolving(machines)
+        hub = usual_hub(nodes[0].ctx, Hub.BEST)
+        reader = (hub + 4) % 9  # which neither pings it nor sends it copies
+        machines[hub].take_down("power_loss")
+        await machines[reader].request("best", None)
+        hubs.extend([hub, usual_hub(nodes[reader].ctx, Hub.BEST)])
+
+    follow(replace(scenario, ring=ring, machines=machines), script)
+    assert len(set(hubs)) == 2

@@ -78,3 +78,8 @@ def test_a_payload_whose_sending_was_cancelled_does_not_congest_the_link_for_goo
     scenario = calm(4, warm_up=0, duration_s=10)
     follow(replace(scenario, ring=replace(scenario.ring, sites=2, zones=True)), script)
     assert congested == [False]
+
+
+def test_leaders_get_a_share_of_a_link_that_other_peers_keep_full(monkeypatch):
+    ages, made = ages_and_evaluations(monkeypatch, 5, 1_000_000, seed=3)
+    assert max(ages) < 15 and min(made) >= 5 and sum(made) >= 95

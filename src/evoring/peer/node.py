@@ -160,7 +160,6 @@ class Node:
             self.transfer.uplink,
             self.history.is_falling_behind,
             self.restart.uncopied_commits,
-            lambda: self.breeder.evaluation_s,
         )
         self.adoption = Adoption(
             ctx, self.replicator, self.state.deferred, self.state.owed, lambda: bool(self.termination.reason())

@@ -15,6 +15,7 @@ drop a copy on each other's word.
 
 import asyncio
 import contextlib
+import itertools
 import math
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
@@ -195,6 +196,16 @@ class Repair(Keeper[Span, Version]):
         """On a full core every copy takes long, and more of them would not help."""
         new = {} if self._ctx.health.is_crowded else self._new_since.get(key, {})
         return super()._unable(key) | {peer for peer, since in new.items() if now() - since > self._patience_s(key)}
+
+    def _others(self, key: Span) -> list[int]:
+        """A newcomer's link is full of its own share. So a leaver with bundles also tries those who would stand in."""
+        ctx, others, is_new = self._ctx, super()._others(key), self._ctx.config.is_newcomer
+        if ctx.members.stays(ctx.me) or not ctx.bundles.in_use.is_set() or not any(map(is_new, others)):
+            return others
+        instead = self.holders(key, {*self._unable(key), *filter(is_new, ctx.config.by_id)})
+        settled = [peer for peer in instead if not is_new(peer)]
+        lack_a_machine, union = ctx.members.placement.lack_a_machine, list(dict.fromkeys([*others, *settled]))
+        return others if any(map(lack_a_machine, itertools.combinations(union, self._register.copies))) else union
 
     def _patience_s(self, span: Span) -> float:
         """Stand-ins for one that is fetching bundles at a fair pace would only take the link from it."""

@@ -35,7 +35,8 @@ class Heirs:
         if not self._is_choosing and urgent_holders(members, having, willing):
             self._is_choosing = True
             others = (peer for peer in members.successors(members.me) if members.is_prompt(peer))
-            peers = dict.fromkeys([*willing, *(peer for peer in others if peer not in refusing)])
+            peers = [*dict.fromkeys([*willing, *(peer for peer in others if peer not in refusing)])]
+            peers.sort(key=members.config.is_newcomer)  # whose link is full of its own share
             suitable = (peer for peer in peers if peer in urgent_holders(members, having, [peer, *willing])[:1])
             self._ctx.spawn(self._choose(list(itertools.islice(suitable, CANDIDATES))))
         kept = (peer for peer in placed if peer in refusing or peer in self._chosen or not members.stays(peer))

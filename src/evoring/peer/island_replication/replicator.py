@@ -108,12 +108,12 @@ class Replicator:
         uplink: Scheduler,
         is_history_behind: Callable[[], bool],
         uncopied_commits: Callable[[], int],
-        evaluation_s: Callable[[], float],
     ) -> None:
         """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
         self.is_running = False
         self.hurry = AutoResetEvent()
         self.on_room: Callable[[], None] = lambda: None  # it has run out, or has changed since it did
+        self.evaluation_s: Callable[[], float] = float  # of the next that begins
         self.settled_claims = 0  # as in the newest version that is safe on another peer
         self._ctx = ctx
         self._snapshots = snapshots
@@ -126,7 +126,6 @@ class Replicator:
         self._last_room = 0, math.inf  # what `room` was last asked, and gave
         self._is_history_behind = is_history_behind
         self._uncopied_commits = uncopied_commits
-        self._evaluation_s = evaluation_s
         self._committed: _Taken | None = None
         self._tried: _Taken | None = None  # the last version whose commit has ended, one way or the other
         self._batches = self._saved_batches = 0
@@ -211,14 +210,14 @@ class Replicator:
         kept_up = (peer for peer in copies if self._is_healthy(peer) and not self._is_catching_up(peer))
         healthy = sorted(kept_up, key=lambda peer: copies[peer].version.step)
         awaited = healthy if self._ctx.members.margin >= 0 else healthy[-1:]
-        room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited}, self._evaluation_s())
+        room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited}, self.evaluation_s())
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
         is_behind = is_behind or self._has_long_had_no_copy()
         if self._ctx.members.margin >= 0 and self._needs_the_link():
             room = min(room, -self._admission.coming(admitted))  # so what has not begun is withdrawn
         if (is_behind or self._is_outrunning_every_copy()) and self._ctx.members.margin >= 0:
             room = min(room, int(self._must_not_idle() and self._admission.coming(admitted) <= 0))
-        if self._may_be_cut_off() and self._admission.coming(admitted) <= 0:
+        if self.may_be_cut_off() and self._admission.coming(admitted) <= 0:
             room = max(room, 1)
         self._last_room = admitted, room
         return room
@@ -230,7 +229,7 @@ class Replicator:
         """A bad network delays copies however little is made, and hides for long that this is a smaller side (P7)."""
         return self._ctx.health.has_a_bad_network and now() - self._changed_at > LOSSY_IDLE_S
 
-    def _may_be_cut_off(self) -> bool:
+    def may_be_cut_off(self) -> bool:
         """It has idled for a while, and a holder has fallen mute. The loss of the majority shows only later (P7)."""
         is_idle = now() - self._changed_at > MUTE_IDLE_S
         return is_idle and any(map(self._ctx.health.is_mute, self._confirmed)) and not self._has_long_had_no_copy()
@@ -258,9 +257,9 @@ class Replicator:
 
     def _is_catching_up(self, holder: int) -> bool:
         """While the others are current, a new holder has the time of two evaluations. A pause would show too late."""
-        if now() - self._new_since.get(holder, -math.inf) > 2 * self._evaluation_s():
+        if now() - self._new_since.get(holder, -math.inf) > 2 * self.evaluation_s():
             return False
-        return now() - self._confined_since < LAGGING_S
+        return now() - self._confined_since < LAGGING_S and not self._confirmed.keys() <= self._new_since.keys()
 
     def _has_long_had_no_copy(self) -> bool:
         """Whatever keeps the results from a holder that answers and has a sound disk."""
@@ -631,8 +630,7 @@ class Replicator:
             if stored == Stored.YES and now() - began < PROMPT_S:
                 self._prompt[holder] = None
         else:
-            if self._confirmed:
-                self._new_since.setdefault(holder, now())
+            self._new_since.setdefault(holder, now())
             await self._take_from(holder, None)
         if stored == Stored.LACKS_THE_BASE:
             willing = [peer for peer in self.holders() if peer not in self._refusing]

@@ -218,6 +218,10 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
             tuple((each.id, widths.get(at, 0), each.place) for at, each in enumerate(self.members)), copies
         )
 
+    def is_newcomer(self, id: int) -> bool:
+        """It may still be fetching its share."""
+        return id not in self.voters and id not in self.observers
+
     def is_former(self, peer: int) -> bool:
         return 0 <= peer < self.next_id and peer not in self.by_id and not self.is_reserved(peer)
 

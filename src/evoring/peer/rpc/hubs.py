@@ -96,7 +96,10 @@ def _in_turn(ctx: Context, hub: Hub) -> Iterator[int]:
     if health.is_crowded:
         yield from peers[: HUBS_ASKED - 1]
     elif members.size <= SMALL_RING:
-        yield from peers[:HUBS_ASKED] if ctx.me in peers[:HUBS_ASKED] else [*peers[: HUBS_ASKED - 1], ctx.me]
+        for peer in peers[:HUBS_ASKED] if ctx.me in peers[:HUBS_ASKED] else [*peers[: HUBS_ASKED - 1], ctx.me]:
+            yield peer
+            if hub == Hub.BEST:
+                ctx.rpc.doubt(peer)
     else:
         for number, peer in enumerate(peers):
             if sum(map(counts, peers[:number])) < HUBS_ASKED - 1:

@@ -89,6 +89,7 @@ class Breeder:
         self.weights.dispatch = self._dispatch
         self._paused = self._rests = self._is_running = False
         self._counted = 0, 0  # evaluations and cost, when outputs were last taken
+        replicator.evaluation_s = lambda: pace.bred_cost_s
         replicator.on_room = self._claimant.on_late = wake.set
 
     @property
@@ -306,7 +307,8 @@ class Breeder:
         orders = self._order_evaluations(room)
         if state.inherited:
             self._claim_inherited(min(allowance, failures.room, copyable - breeding))
-        if room > 0 and not (self._suspects.holds_others_back or self._migration.is_behind):
+        is_behind = self._migration.is_behind and not self._replicator.may_be_cut_off()
+        if room > 0 and not (self._suspects.holds_others_back or is_behind):
             orders += self._order_retries(room)
             if not self._repeats.resting:
                 has_idle_slots = breeding + self.begun < self.slots
