@@ -3,7 +3,6 @@
 A version counts as copied only with all its weights. With gigabytes of adopted ones in it, this peer's own new results
 would wait behind those, and it would have to stop evaluating (P2). So its manifests at first name them as lacking.
 The former member's copy stays on this disk until they have all been released.
-While other members are leaving, that waits for a while, as their heirs' links are full.
 """
 
 import asyncio
@@ -16,7 +15,6 @@ from evoring.peer.waiting import now
 
 STEP_BYTES = 64_000_000  # or one bundle
 LOOK_S = 0.25
-LEAVERS_S = 60.0
 
 
 class Adoption:
@@ -52,14 +50,7 @@ class Adoption:
     def _is_hurried(self) -> bool:
         return self._is_ending() or not self._ctx.members.stays(self._ctx.me)
 
-    def _awaits_leavers(self) -> bool:
-        members = self._ctx.members
-        return not (all(map(members.stays, members.alive())) or self._is_hurried())
-
     async def _release(self) -> None:
-        began = now()
-        while self._awaits_leavers() and now() < began + LEAVERS_S:
-            await asyncio.sleep(LOOK_S)
         while self._deferred:
             waiting, room_bytes = [each for each in self._owed() if each.name in self._deferred], STEP_BYTES
             while waiting and (room_bytes > 0 or self._is_hurried()):
