@@ -154,7 +154,7 @@ class Node:
         self.replicator = Replicator(
             ctx,
             self.snapshots,
-            self.state.snapshot,
+            self._snapshot,
             self.restart.take_from,
             self.offers,
             self.transfer.uplink,
@@ -344,11 +344,14 @@ class Node:
             centre.bundle if (centre := self.breeder.sampler.centre) else None,
         ]
 
+    def _snapshot(self, holders: tuple[int, ...]) -> SavedState:
+        self.lineages.drop_the_outdone()
+        return self.state.snapshot(holders)
+
     def _adopt(self, owner: int, snapshot: SavedState) -> None:
         self.progress.note_former([(owner, account_in(snapshot.manifest.head))])
         before = self.state.owed()
         self.state.adopt(snapshot)
-        self.lineages.drop_the_outdone()
         self.adoption.defer(self.state.owed().keys() - before - {each.bundle for each in self.outbox.saved()})
         self.evaluates_until = max(self.evaluates_until, now())
 

@@ -105,14 +105,14 @@ class Lineages:
     def drop_the_outdone(self) -> None:
         rows, by_lineage = best_of_each(self._leading), {each.lineage: each for each in self._leading}
         last = rows[-1] if len(rows) >= LEADING else None
-        for record in [each for each in self._islands.bests.values() if each.bundle and each.id not in self._islands]:
+        bests = self._islands.bests.values() if rows else ()
+        for record in [each for each in bests if each.bundle and each.id not in self._islands]:
             best = LineageBest.of(record, self._ctx.sign)
             if best.score < (by_lineage.get(best.lineage) or last or best).score:
                 self._islands.drop(record)
 
     def _on_ask_copied(self, query: AskCopied, sender: int) -> Bests:
         self._leading = query.leading
-        self.drop_the_outdone()
         copied = filter(self._replicator().is_a_copied_best, self._islands.bests.values())
         return query.combine([Bests([LineageBest.of(record, self._ctx.sign) for record in copied], set())])
 
