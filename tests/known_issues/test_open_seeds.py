@@ -12,7 +12,6 @@ from tests.known_issues.verdict import demand_no_breach, known
 BREACHES = {
     "order-that-never-lapses": {"departures": "peer [568] was not retired by an order"},
     "late-order": {"departures": "peer [678] was not retired by an order"},
-    "few-exact-ranks": {"P8": "ranks exact in a calm ring"},
     "never-done-after-recover": {"P5": "could finish from"},
 }
 

@@ -16,7 +16,8 @@ def test_a_mended_scenario_keeps_every_promise(name):
 
 
 @pytest.mark.parametrize("offset", range(4))
-def test_peers_with_large_weights_leave_in_time_while_newcomers_fetch_their_shares(offset):
-    scenario = load(str(Path(__file__).with_name("missed-notice.toml")))
+@pytest.mark.parametrize("name", ["missed-notice", "few-exact-ranks"])
+def test_so_do_these_on_the_next_seeds_too(name, offset):
+    scenario = load(str(Path(__file__).with_name(f"{name}.toml")))
     run = simulate(replace(scenario, seed=scenario.seed + offset))
     assert not (run.errors or run.report.not_applied or any(each.breaches for each in run.report.verdicts)), run.failure

@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from evoring.model.record import Bundle
 from evoring.peer.replication.bundles import Got
+from evoring.peer.replication.lending import Turn
 from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.scheduler import Scheduler
 from evoring.proving.elastic import generate_elastic
 from evoring.proving.faults import Partition
 from evoring.proving.generate import LAB_CHURN
@@ -63,3 +65,31 @@ def test_a_calm_ring_calls_its_niches_complete_soon_after_a_burst_of_first_resul
     scenario = with_zones(with_traits(generate_elastic(600487726339, 4, 24, LAB_CHURN)))
     run = watch(replace(scenario, faults=(), duration_s=22 - scenario.warm_up_s, settle_s=0))
     assert run.report["elites"].outcome == "kept"
+
+
+def test_fetches_that_wait_for_a_busy_lender_hold_up_none_from_another(monkeypatch):
+    *queued, other = (Bundle(number.to_bytes(16), 5_000_000, is_folder=True) for number in range(1, 22))
+    on_borrow = Scheduler._on_borrow
+
+    async def keep_waiting(scheduler, request, borrower):
+        if request.bundle not in queued:
+            return await on_borrow(scheduler, request, borrower)
+        await asyncio.sleep(0.4)
+        return Turn.WAIT
+
+    async def script(stage, machines):
+        nodes = await rest(machines, 3)
+        ctx, lender = nodes[0].ctx, nodes[2].ctx.bundles
+        with lender.holding([other]), ctx.bundles.holding([other]):
+            machines[2].medium.files[other.name] = File(other.size)
+            await lender.adopt(other)
+            until = stage.now() + 5
+            for each in queued:
+                ctx.spawn(ctx.bundles.obtain(each, [1], Priority.ENTRIES, lambda: stage.now() < until))
+            await asyncio.sleep(2)
+            ctx.spawn(ctx.bundles.obtain(other, [2], Priority.ENTRIES))
+            await asyncio.sleep(1)
+            return ctx.bundles.has(other.name)
+
+    monkeypatch.setattr(Scheduler, "_on_borrow", keep_waiting)
+    assert follow(heavy(3, duration_s=25), script)[1]

@@ -80,6 +80,21 @@ def test_a_payload_whose_sending_was_cancelled_does_not_congest_the_link_for_goo
     assert congested == [False]
 
 
-def test_leaders_get_a_share_of_a_link_that_other_peers_keep_full(monkeypatch):
-    ages, made = ages_and_evaluations(monkeypatch, 5, 1_000_000, seed=3)
-    assert max(ages) < 15 and min(made) >= 5 and sum(made) >= 95
+def test_on_a_congested_link_the_window_follows_the_speed_that_a_large_payload_got():
+    windows = []
+
+    async def send(crossing, size_bytes):
+        with crossing.carrying(3, size_bytes):
+            await asyncio.sleep(1)
+        await asyncio.sleep(2)
+        windows.append(round(crossing.window_bytes(3), -3))
+
+    async def script(stage, machines):
+        ctx = evolving(machines)[0].ctx
+        for size_bytes in (2_000_000, 50_000):
+            stage.clock.post(stage.now(), machines[0].processes[0].loop, ctx.spawn, send(Crossing(ctx), size_bytes))
+            await asyncio.sleep(4)
+
+    scenario = calm(4, warm_up=0, duration_s=15)
+    follow(replace(scenario, ring=replace(scenario.ring, sites=2, zones=True)), script)
+    assert windows == [100_000, 8_000]

@@ -69,6 +69,11 @@ class _Want:
     has_begun: bool = False
     has_room: bool = False
     is_fetching: bool = False
+    is_waiting: bool = False  # for its turn
+
+    @property
+    def lender(self) -> int | None:
+        return self.sources[0] if self.sources else None
 
     @property
     def is_abandoned(self) -> bool:
@@ -256,15 +261,19 @@ class Fetcher:
         return source not in want.doubted or now() - self._silent_at.get(source, -math.inf) < SILENT_S
 
     def _begin(self, wants: Iterable[_Want]) -> None:
-        running = defaultdict[Priority, float](float)
-        for each in (each for each in self._coming if each.has_begun):
+        """Those that only wait for a busy lender leave this link idle, so one for another lender may pass them."""
+        running, begun = defaultdict[Priority, float](float), [each for each in self._coming if each.has_begun]
+        for each in begun:
             running[each.priority] += share_of_a_turn(each.bundle.size)
+        is_idle, asked = sum(each.is_waiting for each in begun) > len(begun) / 2, {each.lender for each in begun}
         for want in sorted(wants, key=lambda want: want.priority):
             is_first_of_its_kind = want.priority not in running
             as_urgent = (turns for priority, turns in running.items() if priority <= want.priority)
-            if not want.has_begun and (is_first_of_its_kind or sum(as_urgent) < FETCHES):
+            most = FETCHES * (2 if is_idle and want.lender not in asked else 1)
+            if not want.has_begun and (is_first_of_its_kind or sum(as_urgent) < most):
                 want.has_begun, want.moved_at = True, now()
                 running[want.priority] += share_of_a_turn(want.bundle.size)
+                asked.add(want.lender)
                 self._spawn(self._satisfy(want))
 
     async def _satisfy(self, want: _Want) -> None:
@@ -338,7 +347,8 @@ class Fetcher:
 
         outcome: bool | DiskError | None = None
         arrived: asyncio.Future[object] = asyncio.get_running_loop().create_future()
-        if (turn := await ask()) == Turn.WAIT:
+        want.is_waiting = (turn := await ask()) == Turn.WAIT
+        if want.is_waiting:
             progress(0)
         elif turn == Turn.GO:
             fetching, began, hangs = self._spawn(fetch(self._address_of(source))), now(), False

@@ -92,6 +92,7 @@ class Crossing:
         if not self._sent:
             self._doubtful_s = DOUBTFUL_S + self._health.slack_for(receiver)
         self._sent.append((sent_at := now(), receiver))
+        incarnation = self._members.incarnation_of(receiver)
         overdue = asyncio.get_running_loop().call_later(OVERDUE_S + LOOK_S / 10, self.on_overdue)
         try:
             yield
@@ -100,7 +101,8 @@ class Crossing:
                 self._overdue_bytes_per_s = size_bytes / (now() - sent_at)
             if self._next_arrival and not self.is_doubtful:
                 resolve(self._next_arrival, None)
-            if self.is_congested and now() - sent_at > FULL_S and self._members.is_alive(receiver):
+            has_stayed_up = self._members.is_alive(receiver) and self._members.incarnation_of(receiver) == incarnation
+            if self.is_congested and now() - sent_at > FULL_S and has_stayed_up:
                 self._congested_until = now() + CONGESTED_FOR_S
                 self._longest_s = max(self._longest_s, now() - sent_at)
         finally:
