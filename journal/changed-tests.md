@@ -715,3 +715,5 @@ The expected failure for a client that repeats a deadly submit has moved to `tes
 The simulated history of `tests/peer/fixtures/history_copies.py` now ignores a second discard of a file, as the real one does.
 
 The test of goodput under churn with evaluations of 4 s has 30 peers, where it had 6, and still allows one point. With 6 it failed once, at 1.5 points: [the error of a few crashes](goodput-in-status.md#results) does not average out in so little time. That change has had no second reader.
+
+`missed-notice` and `few-exact-ranks` were expected failures, and must now keep every promise on the same four seeds. The expected failure of a wave after a lost zone tries seed 3 before its three others, since those now mostly pass. Seed 1 is also an ordinary test.

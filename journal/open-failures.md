@@ -61,7 +61,7 @@ In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md
 | 772000008 | **`top` calls too few ranks exact in a calm ring.** The run is noisy, each peer has 16 evaluators, and results outrun the floor. One peer's leaders had waited 1.55 s for their copies, just over the limit. The code before those changes fails too, if the jitter is changed by 1% |
 | 774000044, with `--elastic`, 4 to 14 peers | **A drain does not end.** Every disk is damaged twice. The leaver has acknowledged entries whose weights no peer can read, and waits since they may only be away. On `6fd57fa5`, before those changes, it passed once and failed once. So this seed does not replay exactly, which is not traced |
 
-Two more were met while other parts were changed, and failed before those changes too. Neither is traced. In `few-exact-ranks` (931007012, with zones), `top` calls one rank exact in a calm ring. In `never-done-after-recover` (1210001031, elastic with zones), peer 9 never reports done.
+Two more were met while other parts were changed, and failed before those changes too. In `few-exact-ranks` (931007012, with zones), `top` called one rank exact in a calm ring, which is [mended](one-scheduler.md#what-the-traces-found). The other is not traced. In `never-done-after-recover` (1210001031, elastic with zones), peer 9 never reports done.
 
 Both were traced later, on the next seeds:
 
@@ -91,7 +91,7 @@ The first three open seeds have [tests](../tests/known_issues/test_open_seeds.py
 |---|---|
 | 860002790 | **A lost zone is never retired, and the run needs `recover`.** One of three zones is cut off while six of nine disks are full or unreadable. The standing order names it in the run state, where it lapses only with the epoch, and no epoch is agreed. That zone returns, and another is lost 24 s later, while four disks are still unreadable. Only three of the six that were not given up are left, so each retirement is refused. No fix was tried: letting the order lapse without an epoch changes who makes a majority |
 | 860000483 | **The standing order is 2.4 s late.** A zone dies 1.2 s after the network stops losing a tenth of its packets and delaying others by 5 s. Probes still have longer timeouts and more tries, so two of its three peers are declared down only after 11.5 s. The order's time counts from then. No fix was tried: quicker verdicts would accuse live peers on a bad network |
-| 860000077 | One of four peers with weights of 8 MB misses 8 s of notice, and says so. Four newcomers arrive after 3 s, and their links are 74% to 100% full in the last 4 s |
+| 860000077 | One of four peers with weights of 8 MB misses 8 s of notice, and says so. Four newcomers arrive after 3 s, and their links are 74% to 100% full in the last 4 s. It is [mended](heavy-waves.md#newcomers-as-heirs) |
 | 860002595 | Seven of ten peers with weights of 20 MB miss 10 s of notice, and say so; the checker blames three. Three heirs' links are 95% to 100% full, and one leaver's 98% |
 | 860001208 | **A read of `best` times out, with 40 peers on [one full core](bugs/full-core-stays-full.md).** Peer 39 is alone on its machine, so every peer that measures its link sends the padding there: 16 MB in 16 s. It falls behind, and its receive buffer drops the hub's answer. A throwaway patch chose receivers only as far away as a segment's next holders. That read then no longer failed, but two reads of `front` at other peers timed out. It would also leave the link between the machines unmeasured, so it was dropped. The seed takes 200 s, and has no test of its own |
 | 862000981 | `front` calls itself incomplete in a calm ring. It is untraced |

@@ -8,6 +8,8 @@
 
 **Fix.** A peer that has idled for 5 s while one of its holders is mute begins one evaluation, unless its results have had no copy for 10 s though a sound holder answers. This rule alone made that seed pass.
 
-**Test.** The last two in `tests/peer/test_cut_in_a_bad_network.py`.
+**It came back** whenever the random stream shifted, since a full outbox held the peer back too. The same rule now lifts that wait.
+
+**Test.** The last three in `tests/peer/test_cut_in_a_bad_network.py`.
 
 **Cost.** Such a peer adds one result in 5 s to its backlog.
