@@ -189,3 +189,23 @@ Simulated with seed 0, once each, by `evoring simulate NAME --peers N --measures
 
 - "Let the checker see that a peer which has moved can be stranded" is right. It excuses a retirement only if the peer has a new address, nobody was given it, and no address that the peer can know was alive for over a second. A drill never records a move, and so gets no such excuse.
 - "Require again that a paused peer stops within its grace" is right. Its test passed three times on a loaded machine, and fails if the launcher sends no SIGCONT.
+
+### Where the goodput goes
+
+From the histories of seed 0 at a tenth, in points of the whole run:
+
+| | `-far` | `-narrow` |
+|---|---|---|
+| Goodput, % | 98.96 | 98.53 |
+| Leavers, from their last result until they exit, about 1.6 s each | 0.46 | 0.51 |
+| The lost zone's results that had no copy yet, and other work that was rolled back | 0.21 | 0.32 |
+| Evaluations that were under way at a crash | 0.16 | 0.10 |
+| Structures evaluated twice, mostly in the 10 s after the loss and after the retirement; and repeats of records | 0.13 | 0.25 |
+| Idle between two evaluations | 0.09 | 0.34 |
+
+None of it is a link's doing. The faults themselves take 0.4 points. A leaver could go on evaluating until the ring has marked it, for 0.1 points by estimate. That was not built, as waves on real machines [miss their notice for lack of CPU](bugs/wave-on-starved-cores.md).
+
+### A hub that vanishes
+
+Nearly all of `falcon-far`'s slow reads of `best` fell into the 2.6 s after the loss. The hub was in the lost zone, and every read waited for it in vain until it was found down. In a ring of over 32, a reader checks a hub that it has passed over, and asks the next one meanwhile. A smaller ring now does too.
+With 31 peers 60 ms apart and the hub's zone lost, 120, 90 and 125 of about 260 reads took over 360 ms on three simulated seeds, and now 29, 23 and 30 do. Those are each reader's first.

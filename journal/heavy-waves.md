@@ -107,3 +107,48 @@ The second row is worse in both, and two runs cannot tell whether that is chance
 
 **That scenario's wave still misses its notice.** Its states have grown to 17 to 20 bundles by then. On seed 1, three peers stay in one of the two zones, and must take a copy of every state and entry. Their links are full from the first second to the last, while three peers of the other zone idle.
 Only smaller states would help. Each peer keeps the bests of 16 lineages, and each of a former member's holders adopts them, so one result can come to have twelve copies. One adopter would do, but the rest must then keep their copies until it has made its own.
+
+## Smaller states
+
+A state was 8 members and 6 to 14 bests of lineages that no island had any more. `lineages` promises the ring's leading 16, and each of 24 peers kept up to 16 of its own.
+Now the first live peer polls every 5 s for the 32 leading bests *that have two copies, one in another zone*, and its next poll tells everyone. A best with a bundle that those outdo is dropped once it leaves the islands. So the leading lineages keep all of P2, and no best is dropped for one that a single crash could take. A pitch export averages 32.
+
+Gossip was rejected, since a list that is merged for ever would go on naming a result that has lost every copy. Keeping the record without its weights was rejected, since `lineages` would list what `get` cannot give.
+
+The second cause was that **a pause does nothing for a copy that is late now, if a training takes 30 s.** The results under way come anyway, and the gap comes when the link is free again. So:
+
+- Admission leaves out what the holders lack, as far as half of the link can carry it before a new evaluation would end.
+- While another holder is current, in another zone if there is one, a new holder has the time of two evaluations before it is waited for. With evaluations of a second, that changes nothing.
+
+Simulated, with only the clients that submit or read `top`, once for each of seeds 0, 1 and 2. Each row adds to the one above. Other changes landed in between, and a shift of the random stream moves goodput by half a point and a fall by several.
+
+| Change | Goodput, % | Leavers that missed | Fall after the zone, points | Fall in the wave |
+|---|---|---|---|---|
+| Before, seed 0 only | 86.9 | 5 of 6 | 18 | 17 |
+| Only the leading lineages | 88.5, 93.8, 91.2 | 0 of 6, 0 of 8, 3 of 6 | 10, 4, 2 | 9, 20, 19 |
+| No pause in vain, and [the scheduler](one-scheduler.md) on seeds 0 and 2 | 89.8, 94.4, 91.6 | 0, 0, 1 | 4, 2, 1 | 0, 5, 18 |
+| A newcomer goes by its founders' time until it has timed a child. Outdone bests go before a commit, and not at the next poll, by when they had been copied | 89.9, 94.4, 92.7 | 1, 0, 0 | 4, 3, 7 | 0, 3, 3 |
+
+One change lost: "Hold adopted weights back while others leave". With it, seeds 0, 1, 2, 5 and 6 had 89.1, 93.8, 91.0, 90.2 and 93.5%, and without it 89.4, 93.8, 91.0, 90.4 and 93.6%. The same leavers missed.
+
+### What stands in the way
+
+**Goodput cannot reach 95% on these seeds.** Seed 0 has about 48,000 seconds of evaluators. By estimate, 11 machines that die take 1,300 with them in unfinished trainings, 4 checks on empty disks 1,100, and 6 leavers 700 even if they went at once. With repeats that leaves about 93%.
+Of the 3 points that are missing from that, leavers that wait for their heirs take 1 to 2, a restarted peer that waits for its parents' weights 0.5, and pauses for copies 0.3.
+
+**A wave needs one link's time for each 6 GB that must enter a zone.** P9 wants a copy of every state and entry in each of the two zones that are left. Where two peers stay in one of them, as on seed 2, both links are 90 to 98% full from the first second to the last, and the last leaver goes after about 50 of its 52 s.
+On seeds 3 and 5 only one stays. About 15 GB would have to cross a link that carries 6.5 GB in that time, so nearly all leavers miss, and say so. No order of the copies helps there. Counting two copies in one zone as a hand-over would, but it would break P9.
+
+## Newcomers as heirs
+
+A newcomer's link is full of its own share, and it is the natural heir of its neighbours. A leaver with bundles now also offers its entries to the peers that would stand in for newcomers, and goes once any three have them, in two zones and on two machines as before. Its own state prefers a settled heir.
+
+| Simulated | Without | With |
+|---|---|---|
+| `missed-notice`, four seeds that pass | 3 | 4 |
+| 441000489: leavers of the first wave that go within 9 s, of 3 | 1 | 2 |
+| 990370082, and the next seed: the lone leaver with 14 s | Misses on both | Leaves on both |
+
+Both of those scenarios still fail, at a second wave. There most of the peers get 8 s of notice with weights of 20 MB, and the heirs' links are over 90% full.
+
+Not waiting for the outbox after a third of the notice let the third leaver of 441000489 go too. It was not kept, since `top` could call ranks exact between its leave and the adoption of that outbox.
