@@ -124,7 +124,7 @@ Simulated, with only the clients that submit or read `top`, once for each of see
 
 | Change | Goodput, % | Leavers that missed | Fall after the zone, points | Fall in the wave |
 |---|---|---|---|---|
-| Before, seed 0 only | 86.9 | 5 of 6 | 18 | 17 |
+| Before, seed 0 only | 86.9 | 1 of 6 | 18 | 17 |
 | Only the leading lineages | 88.5, 93.8, 91.2 | 0 of 6, 0 of 8, 3 of 6 | 10, 4, 2 | 9, 20, 19 |
 | No pause in vain, and [the scheduler](one-scheduler.md) on seeds 0 and 2 | 89.8, 94.4, 91.6 | 0, 0, 1 | 4, 2, 1 | 0, 5, 18 |
 | A newcomer goes by its founders' time until it has timed a child. Outdone bests go before a commit, and not at the next poll, by when they had been copied | 89.9, 94.4, 92.7 | 1, 0, 0 | 4, 3, 7 | 0, 3, 3 |
@@ -146,7 +146,7 @@ A newcomer's link is full of its own share, and it is the natural heir of its ne
 | Simulated | Without | With |
 |---|---|---|
 | `missed-notice`, four seeds that pass | 3 | 4 |
-| 441000489: leavers of the first wave that go within 9 s, of 3 | 1 | 2 |
+| 441000489: two of the first three leavers have gone after | 12 s | 9 s |
 | 990370082, and the next seed: the lone leaver with 14 s | Misses on both | Leaves on both |
 
 Both of those scenarios still fail, at a second wave. There most of the peers get 8 s of notice with weights of 20 MB, and the heirs' links are over 90% full.
