@@ -25,7 +25,7 @@ from dataclasses import dataclass
 
 from evoring.peer.context import Context
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
-from evoring.peer.replication.crossing import FULL_S, Crossing
+from evoring.peer.replication.crossing import FULL_S, LONGEST_WAIT_S, LOOK_S, OVERDUE_S, Crossing
 from evoring.peer.replication.lending import ANSWER_S, QUANTUM_BYTES, TURNS_BYTES, Borrow, Return, Turn, share_of_a_turn
 from evoring.peer.replication.priority import Priority
 from evoring.peer.waiting import now, resolve
@@ -55,12 +55,12 @@ class _Flow:
     receiver: int
     priority: Priority
     has_turn: bool = False
-    deadline: float = math.inf
 
 
 @dataclass(eq=False)
 class _Loan(_Flow):
     size_bytes: int = 0
+    deadline: float = 0.0
     asked_at: float = 0.0
     arrived_bytes: int = 0
     told: asyncio.Future[None] | None = None  # of its turn
@@ -86,7 +86,6 @@ class Scheduler:
         self.islands_need: Callable[[], Priority] = lambda: Priority.BEST  # though no flow may show that
         self.lent_bytes = 0
         self._ctx = ctx
-        self._changed = asyncio.Event()
         self._batches: list[_Flow] = []
         self._loans: dict[int, _Loan] = {}  # by number
         self._ended_at = dict.fromkeys(Priority, -math.inf)  # the last batch of each
@@ -111,26 +110,39 @@ class Scheduler:
     def _flows(self) -> list[_Flow]:
         return [*self._batches, *(loan for loan in self._loans.values() if now() - loan.asked_at < LEASE_S)]
 
+    def _wanted(self) -> set[Priority]:
+        lately = (priority for priority, time in self._ended_at.items() if now() - time < STEP_S)
+        return {self.islands_need(), *lately, *(flow.priority for flow in self._flows())}
+
     def unasked_bytes(self, receiver: int) -> float:
         if self._ctx.is_remote(receiver):  # that link may have narrowed just now
             return DATAGRAM_PAYLOAD_BYTES / 2 if self.crossing.is_doubtful else LEAST_BATCH_BYTES
         return min(max(UNASKED_S * self.bytes_per_s, LEAST_BATCH_BYTES), UNASKED_BYTES)
 
     def room_bytes(self, priority: Priority, receiver: int) -> int:
-        least_bytes = 8_000 if self.crossing.is_congested and self._ctx.is_remote(receiver) else LEAST_BATCH_BYTES
-        window_bytes = self.bytes_per_s * (FULL_S + self._ctx.health.slack_for(receiver))
-        return min(self._path_to(receiver).batch_bytes, max(int(window_bytes / 2), least_bytes))
+        room_bytes = self._share(priority, path := self._path_to(receiver))
+        if self._ctx.is_remote(receiver) and priority not in URGENT:
+            room_bytes = min(room_bytes, int(self.crossing.window_bytes(receiver)))
+        is_a_guess = path.measured_at == -math.inf and priority >= Priority.LEADERS  # which must not block the link
+        return min(room_bytes, LEAST_BATCH_BYTES) if is_a_guess else room_bytes
 
     def delay_s(self, size_bytes: int, priority: Priority) -> float:
         """About how long a blob may take because a link is full."""
         path = self._last_full
-        return STEP_S * size_bytes / path.batch_bytes if now() < path.full_until else 0.0
+        return STEP_S * size_bytes / self._share(priority, path) if now() < path.full_until else 0.0
 
     def _path_to(self, receiver: int) -> _Path:
         if (path := self._paths.get(receiver)) and now() - path.measured_at < MEASURED_FOR_S:
             return path
         batch_bytes = max(int(STEP_S * self.bytes_per_s / 4), LEAST_BATCH_BYTES)
         return _Path(min(batch_bytes, _Path.batch_bytes), self._last_full.full_until)
+
+    def _share(self, priority: Priority, path: _Path) -> int:
+        if now() >= path.full_until or min(wanted := self._wanted()) >= priority:
+            return path.batch_bytes
+        if priority >= Priority.LATE_COPIES and Priority.LATE_FIRST_COPY in wanted:
+            return TOKEN_BYTES
+        return path.batch_bytes // (FIRST_COPY_SHARE if priority in FIRST_COPIES else YIELDING_SHARE)
 
     @contextlib.contextmanager
     def used_by(self, priority: Priority, receiver: int) -> Iterator[_Flow]:
@@ -143,26 +155,33 @@ class Scheduler:
 
     @contextlib.asynccontextmanager
     async def turn(self, priority: Priority, receiver: int) -> AsyncIterator[bool]:
-        """For a batch. The earliest deadline goes first, and a window holds two batches."""
-        try:
-            with self.used_by(priority, receiver) as flow:
-                flow.deadline = now() + STEP_S * priority
-                while self._must_wait(flow):
-                    self._changed.clear()
-                    await self._changed.wait()
-                flow.has_turn = True
-                self._changed.set()
-                yield True
-        finally:
-            self._changed.set()
+        """For a batch. Gives False if its turn did not come, and it may only be a token.
 
-    def _must_wait(self, flow: _Flow) -> bool:
-        is_remote = self._ctx.is_remote
-        queue = [each for each in self._batches if is_remote(each.receiver) == is_remote(flow.receiver)]
-        is_congested = is_remote(flow.receiver) and self.crossing.is_congested
-        most = 1 if is_congested else 2 if now() < self._last_full.full_until else MOST_TURNS
-        ahead = (each.has_turn or each.deadline < flow.deadline for each in queue)
-        return sum(ahead) >= most
+        The history does not wait, as its rows are small and have the same deadline as a first copy.
+        """
+        with self.used_by(priority, receiver) as flow:
+            if priority in (*URGENT, Priority.HISTORY) or not self._ctx.is_remote(receiver):
+                yield True
+                return
+            began = now()
+            while (must_wait := self._must_wait(flow, now() - began)) and now() < began + LONGEST_WAIT_S:
+                await asyncio.sleep(LOOK_S)
+            flow.has_turn = not must_wait
+            yield flow.has_turn
+
+    def _must_wait(self, flow: _Flow, waited_s: float) -> bool:
+        """Clients or evaluations wait for what is more urgent than leaders."""
+        crossing, priority, can_wait = self.crossing, flow.priority, flow.priority >= Priority.LEADERS
+        is_second = any(each.priority == Priority.FIRST_COPY for each in self._batches)
+        if is_second and priority == Priority.FURTHER_COPIES and waited_s < STEP_S:
+            return True  # the link may have narrowed just now, which the first copy is about to show
+        if not crossing.is_congested:
+            return can_wait and crossing.is_doubtful and waited_s < OVERDUE_S
+        if is_second or Priority.LATE_FIRST_COPY in self._wanted():
+            return True
+        going = [each for each in self._batches if each.has_turn and (can_wait or each.priority < Priority.LEADERS)]
+        goes_singly = can_wait or now() < self._path_to(flow.receiver).full_until  # others' repair does not wait (P1)
+        return (goes_singly and bool(going)) or (priority >= Priority.LATE_COPIES and crossing.is_catching_up)
 
     def note_batch(self, receiver: int, size_bytes: int, took_s: float, priority: Priority) -> None:
         """Takes the time from sending a batch until its receiver reported it. A small batch says little of the link."""
