@@ -17,10 +17,10 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Retiring a lost zone](retiring-a-zone.md) | One zone at a time, named in the agreed config |
 | | [Sets of blobs](sets-of-blobs.md) | One service copies everything, with credit at both ends |
 | | [Bundles in the protocols](bundles-in-the-protocols.md) | A copy counts with its bytes; turns by deadline; one look for garbage |
-| | [Heavy waves](heavy-waves.md) | A few heirs' downlinks are the limit; a leaver now picks the least busy, and makes no third copy |
+| | [Heavy waves](heavy-waves.md) | A few heirs' downlinks are the limit; a leaver picks the least busy, and only the ring's leading lineages keep their weights |
 | | [Leaving with two copies](leaving-with-two-copies.md) | One rule for every leaver; offers to stand-ins are withdrawn |
 | | [Shared syncs](shared-syncs.md) | A bundle's syncs run side by side; beyond 256 bundles, one sync of the file system |
-| | [One scheduler for each link](one-scheduler.md) | A design, not built: grants to pull, by deadline, at both ends |
+| | [One scheduler for each link](one-scheduler.md) | Batches and bundles share one table and one speed; deadlines alone let copies grow 44 s old |
 | | [Slow machines](slow-machines.md) | A peer that is far slower than the rest says so, and comes last for every job |
 | | [Goodput in `status`](goodput-in-status.md) | Each row carries its peer's sums, scaled to what a restart restored |
 | | [Stuck and slow peers](stuck-and-slow-peers.md) | Judged by the jobs that have ended, and by how many there were |

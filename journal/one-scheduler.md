@@ -1,10 +1,10 @@
 # One scheduler for each link
 
-**This is a design, and has not been built.** It comes from reading the code and from the traces of [heavy waves](heavy-waves.md).
+Batches and bundles now share one scheduler. **The design's single rule, the earliest deadline first, lost,** and most of the old rules stayed. All figures are simulated.
 
 ## The problem
 
-Four controllers decide what a peer sends, and none sees the others' bytes.
+Four controllers decided what a peer sends, and none saw the others' bytes.
 
 | Controller | Bounds | Measures |
 |---|---|---|
@@ -15,7 +15,7 @@ Four controllers decide what a peer sends, and none sees the others' bytes.
 
 So a bundle of the lowest priority takes the link from a late first copy of records. The receiver has no say at all: in a wave, an heir with an urgent copy coming got 3 of its 14 bundles in 10 s for that copy, and the rest for others.
 
-## The design
+## The design, as first written
 
 Every transfer is a pull already, so the scheduler grants *bytes to pull*.
 
@@ -27,8 +27,40 @@ Every transfer is a pull already, so the scheduler grants *bytes to pull*.
 
 `admission.py` stays, since pacing by age alone left copies 43 s old. It would read the one speed. The other four would go.
 
-## What must be shown
+## Deadlines alone lost
 
-- The tests of narrow and shared links are the specification, and several hold within a second or two of their limits.
-- A grant must add no round trip on an idle link, or cheap evaluations slow down.
-- A slow receiver must not hold the sender's window. Today each receiver's batches are sized apart for that reason.
+"Grant batches by deadline alone, in one window" has points 1, 2, 4 and 5 for batches, at the sender. It is about 30 lines shorter than what was kept. It ran once, on the four tests of transfers and nine of a shared link, and was not tuned.
+
+| Test | Limit | Deadlines alone |
+|---|---|---|
+| The link narrows to a third of the new results: the oldest that the other zone lacks, on three seeds | 15 s | 20, 21, 26 s |
+| The results under way need 6 s to cross | 15 s | 37, 37, 38 s |
+| Small results, whose writes are hedged | 15 s | 44, 21 s |
+| Blobs that a patient transfer gets beside an urgent one | 200 | 601 |
+
+The last row shows the cause. A transfer has one pull under way, so an urgent one is absent from the queue for a round trip after each batch, and the other takes the link then. The first rows were not traced. The likely cause is that the link between zones carries the first copies of *other* peers, whose deadlines no peer can see. It must be left idle for them, which a queue that serves whatever waits cannot do.
+
+## What was kept
+
+`replication/scheduler.py` has one table of flows and one measured speed. It replaces `credit.py`, the lender of `lending.py` and the turns of `crossing.py`.
+
+- A late first copy of records now stops further bundles, and a late bundle shrinks batches.
+- The two speeds, the two notions of a slow receiver, and the replicator's two signals of a waiting first copy are one each. `replication/` has 60 time constants in place of 65, and 25 lines fewer, with the fixes below.
+- `crossing.py` only measures. `search/window.py` stays: it bounds writes from end to end, with their hedges and the holders' disks, which no sender's link shows.
+- The receiver still grants by slots, and not by bytes.
+
+The merge alone gained no speed. It passed 204 of the 206 tests of links and bundles, and the other two showed old weaknesses.
+
+## What the traces found
+
+Several tests had flipped with any shift of the random stream.
+
+| Test | Cause | Change, and its gain |
+|---|---|---|
+| A smaller side with large weights idles for 10 s | Its outbox held it back until it had counted a majority as down | [The same escape as for copies](bugs/smaller-side-waits-for-its-copies.md). Three of three seeds pass |
+| `test_lagging_weights.py`: the finish takes over 30 s | One peer had the last copies. Everyone's fetch slots were taken by fetches that waited in its queue, so new leaders waited beside idle links | While most fetches only wait, one for another lender may pass them. 9 s after the stop, 3 of 19 peers were still busy, where 17 had been |
+| A peer makes under 3 evaluations in 30 s on a shared link of 5 MB/s | A link that others keep full never looks quick, so its leaders of 1 MB crossed 8 KB at a time | The window is at least 50 ms of the speed that the last overdue payload got. The least of any peer, on six seeds, went from 7, 5, 2, 1, 5, 6 to 5, 5, 5, 3, 5, 5. Sums and ages are the same |
+| `few-exact-ranks` | A payload to a peer that lost power and came back counted as 5 s of congestion, and leaders gave way for 15 s | Only a receiver that stayed up counts. Four of four seeds pass, where at least two failed |
+| `test_slow_drain.py` takes over 30 s | Not the links. One of 48 seeds takes 32 s, and the others 22 to 29. Its removal takes 10 s from the wish to the decision, where two other seeds take 3 and 5 | None |
+
+One wrong turn: the window's change first seemed to raise the ring's evaluations from 73 to 116. That run also had a mistake, which lifted the outbox's limit whenever any peer had not been called lately.
