@@ -45,7 +45,20 @@ The slow start had another cause too: until a peer had its first result, it allo
 
 A `breed` that retries its own 429s looks like a slow model. With 128 calls against a limit of 32, 46 of 325 came too late for the duration. So the time of the next call is at least that which the model has lately needed for all that are open.
 
-RESULTS
+## Results
+
+These are single runs of 100 s on four cores of a loaded machine, where a program of 1 s took 1.08. They were not repeated on an idle one. *Sound programs* is their count over four times the whole run, with its start and its end.
+
+| | Sound programs | Paid | Evaluated | Duplicates | Left over |
+|---|---|---|---|---|---|
+| No breeders | 6% | 35 | 29 | Not recorded | |
+| 4 × 8 breeders | 44% | 253 | 210 | 43 | 0 |
+| 4 × 32, no limit at the mock, every peer killed at 45 s | 77% | 472 | 360 | 109 | 3 |
+
+The aim was 90%, and the mock's limit rules that out: 32 calls of 11 s give 2.9 answers a second, of which 7 in 10 are new and sound, so 51% at most.
+Without the limit the evaluators were busy in every span of 5 s from 15 s on, but for 57% in that of the kill. The rest is the first answers, the last ones, repeats of records and the load.
+
+The other aim was 5% more calls than evaluations. No answer was lost, and under 1% were left over, but the mock repeats itself in a fifth of its answers, and those are not evaluated again.
 
 ## Rate limits
 
