@@ -32,7 +32,7 @@ from evoring.model.gaps import Count
 from evoring.model.history import History, Store
 from evoring.model.limits import NO_REVISION
 from evoring.model.record import Bundle, Record
-from evoring.model.search import Run, StopRules
+from evoring.model.search import Run, StopRules, rescorings_before
 from evoring.model.tickets import Tickets
 from evoring.system.bundles.copies import Copies
 from evoring.system.bundles.unread import candidate_of, save_current, save_files, save_weights
@@ -103,6 +103,7 @@ class Client:
         patience_s: float = 0.0,
     ) -> None:
         self.run = run if isinstance(run, Run) else load_run(Path(run))
+        self.run_id = self.run.run_id  # of the latest run that has answered; `update --rescore` begins another
         self.folder = None if isinstance(run, Run) else Path(run).absolute().parent
         listed = [addresses] if isinstance(addresses, str) else addresses
         if not listed:
@@ -417,6 +418,13 @@ class Client:
                 raise Unsure(str(refusal))
             tries.revision = refusal.revision
 
+    def _follow_the_run(self, answering: str) -> None:
+        """A machine that has missed a rescoring still answers to the keys, with old scores."""
+        if rescorings_before(answering) < rescorings_before(self.run_id):
+            raise Unsure(f"it is still of the run {answering}, which has been rescored")
+        if rescorings_before(answering):
+            self.run_id = answering
+
     def _ask_each(self, request: Request, dropped_by: list[str], tries: Tries) -> bytes:
         failures: list[tuple[str, EvoringError]] = []
         links, current = self._links, self._current
@@ -424,6 +432,7 @@ class Client:
         for link in (*links[first:], *links[:first]):
             try:
                 status, body = self._exchange(link, request, tries)
+                self._follow_the_run(link.run_id or self.run_id)
             except NotRepeated:
                 raise
             except (Unsure, InvalidInput) as error:

@@ -73,3 +73,9 @@ def test_a_host_that_cannot_take_part_is_named_with_its_reason_and_stops_no_othe
     second = evoring("up", search, *hosts.options, "--dir", hosts.hidden / "second", code=1)
     assert "h2: peer 0 runs" in second.stdout and "h1: copying" not in second.stdout
     assert "1 of the hosts failed:\n  h1: peer m0: cannot listen on" in second.stderr
+
+    hosts.config.write_text(f"Host hx\n  HostName {hosts.address(1)}\n{hosts.config.read_text()}")
+    hosts.list("x")  # the same machine
+    renamed = evoring("up", "--dir", ring)
+    assert "copying" not in renamed.stdout and "no longer listed" not in renamed.stderr
+    assert evoring("down", "--dir", ring).stdout.startswith("hx: saved and stopped\nAll have stopped")

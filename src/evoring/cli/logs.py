@@ -119,9 +119,9 @@ def _of_members(run_file: RunFile, target: Target, peer: int | None, next_of: Ne
             return log
 
         while True:
-            places = {each.id: (each.http or "") * each.up for each in members if not each.retired} or {
-                -1: ring.address
-            }
+            present = [each for each in members if not each.retired]  # one that seems down may only be cut off
+            places = {each.id: (each.http or "") * (each.up or each.id == peer) for each in present}
+            places = places or {-1: ring.address}
             chosen = _chosen(list(places), peer)
             yield {
                 who: log

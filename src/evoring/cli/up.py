@@ -206,7 +206,8 @@ def bring_up(
     with Rollout(folder, replace(fleet, importer="") if successor else fleet, _tell, run) as rollout:
         rollout.connect(listed, create=True)
         reached = (replace(each.host, address=each.address) for each in rollout.sessions)
-        remember(folder, replace(fleet, hosts=tuple({each.name: each for each in (*fleet.hosts, *reached)}.values())))
+        known = {each.name: each for each in (*fleet.hosts, *reached) if each not in rollout.renamed}
+        remember(folder, replace(fleet, hosts=tuple(known.values())))
         rollout.bring_up({each.name for each in fleet.hosts} & {each.name for each in listed}, commit)
         rollout.await_peers(begin, patience_s)
     return rollout.failures

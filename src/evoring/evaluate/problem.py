@@ -25,9 +25,9 @@ from evoring.evaluate.seeding import Seeded, rescored
 from evoring.evaluate.traits import later_figures, measured
 from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
-from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, Structure, fitness_of
+from evoring.model.candidate import Candidate, Infeasible, Metrics, Origin, Problem, Result, Structure, fitness_of
 from evoring.model.costs import Receipt, checked_cost
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.errors import OUTSIDE, EvoringError, InvalidInput, OutsideTheSpace
 from evoring.model.generations import QUESTION, Distribution, Draw, decode_question
 from evoring.model.record import Record, Traits, seal, shown
 from evoring.model.search import ProblemSettings
@@ -236,10 +236,15 @@ def score(
     """If the first parent has this very id, it is an old run's result, which is scored again in its own place."""
     candidates = list(map(_candidate, parents))
     old = candidates.pop(0) if parents and parents[0].id == id else None
-    if old and hasattr(problem, "rescore"):
-        result = rescored(problem, old, candidates)
-    else:
-        result = problem.evaluate(_decode_structure(structure), candidates if no_parents is None else no_parents)
+    try:
+        if old and hasattr(problem, "rescore"):
+            result = rescored(problem, old, candidates)
+        else:
+            result = problem.evaluate(_decode_structure(structure), candidates if no_parents is None else no_parents)
+    except OutsideTheSpace:
+        if old:  # the fork has narrowed it
+            raise Infeasible(OUTSIDE) from None
+        raise
     if job.fault:
         raise job.fault
     return checked(result, settings)

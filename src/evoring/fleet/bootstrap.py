@@ -27,18 +27,30 @@ class Receiver:
         self._wanted: dict[str, list[int]] = {}  # each with its size, its time of writing and its mode
         self._agent: subprocess.Popen[str] | None = None
 
-    def enter(self, folder: str, project: str, create: bool) -> dict[str, Any] | None:
-        """None if the folder is not there. The lock lasts as long as this process."""
+    def enter(self, folder: str, project: str, create: bool, unlisted: list[str]) -> dict[str, Any] | None:
+        """None if the folder is not there. The lock lasts as long as this process.
+
+        A host that is listed by a new name or address keeps its folder. Homes may be shared, so that must be its own.
+        """
         os.umask(0o077)
-        if not (os.path.isdir(folder := os.path.expanduser(folder)) or create):
+        fleet = os.path.dirname(folder := os.path.expanduser(folder))
+        machine = f"{os.uname().nodename} {_text('/etc/machine-id')}"
+        former = [name for name in unlisted if _text(f"{fleet}/{name}/machine") == machine]
+        if former and not os.path.isdir(folder):
+            os.symlink(former[0], folder)
+        if not (os.path.isdir(folder) or create):
             return None
+        former = [name for name in former if os.path.samefile(f"{fleet}/{name}", folder)]
         os.makedirs(folder, exist_ok=True)
         os.chdir(folder)
         try:
             fcntl.flock(os.open("lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise OSError("another `up`, `down` or `update` is at work there") from None
-        return {"address": os.environ["SSH_CONNECTION"].split()[2], "has_project": os.path.isdir(project)}
+        with suppress(OSError), open("machine", "w") as file:  # a full disk must not keep `down` out
+            file.write(machine)
+        address = os.environ["SSH_CONNECTION"].split()[2]
+        return {"address": address, "has_project": os.path.isdir(project), "former": former}
 
     def lacks(self, top: str, files: dict[str, list[int]]) -> list[str]:
         """A build takes what it can from the host's other builds, so that an upgrade sends only what is new."""
@@ -82,6 +94,12 @@ class Receiver:
             if MARK in line:
                 return json.loads(line.partition(MARK)[2])
         sys.exit(1)  # it has said why
+
+
+def _text(path: str) -> str:
+    with suppress(OSError), open(path) as file:
+        return file.read()
+    return ""
 
 
 def _is_as(path: str, state: list[int]) -> bool:

@@ -23,6 +23,10 @@ class Host(msgspec.Struct, frozen=True):
     def name(self) -> str:
         return self.login.rpartition("@")[2]
 
+    @property
+    def folder(self) -> str:
+        return self.name.replace(":", "_")
+
 
 class Fleet(msgspec.Struct, frozen=True):
     name: str = ""  # of its folder on each host

@@ -44,6 +44,7 @@ class Rollout:
     def __init__(self, folder: RingFolder, fleet: Fleet, tell: Callable[[str], None], run: Run | None = None) -> None:
         self.failures: dict[str, str] = {}  # by host
         self.sessions: list[Session] = []  # of the hosts that have not failed
+        self.renamed: list[Host] = []  # as they were listed before
         self._folder, self._fleet, self._run, self._tell = folder, fleet, run or folder.load_run(), tell
         self._opened: list[Session] = []
         self._start_again: Callable[[Session], None] | None = None  # alone, if it may know of other hosts
@@ -63,10 +64,14 @@ class Rollout:
     def connect(self, hosts: Sequence[Host], create: bool) -> None:
         """Without `create`, it passes over the hosts that have no folder."""
 
+        unlisted = sorted({each.folder for each in self._fleet.hosts} - {each.folder for each in hosts})
+        given = {"project": self._run.problem.directory, "create": create, "unlisted": unlisted}
+
         def enter(session: Session) -> None:
-            folder = f"{self._fleet.remote_dir}/{self._fleet.name}/{session.host.name.replace(':', '_')}"
-            if found := session.call("enter", folder=folder, project=self._run.problem.directory, create=create):
+            folder = f"{self._fleet.remote_dir}/{self._fleet.name}/{session.host.folder}"
+            if found := session.call("enter", None, folder=folder, **given):
                 session.address, session.has_project = found["address"], found["has_project"]
+                self.renamed += [each for each in self._fleet.hosts if each.folder in found["former"]]
 
         self._opened.extend(Session(self._fleet, host, needs_our_python=create) for host in hosts)
         self.sessions = list(self._opened)

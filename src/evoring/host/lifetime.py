@@ -78,7 +78,7 @@ class Lifetime:
         self._options = options
         self._setup = setup
         self._adapt = adapt
-        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from), run_id=run.run_id)
+        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from))
         self._started_s, self._http_address = int(time.time()), ""  # the ledger has whole seconds too
         self._variables, self._other_variables = same_variables(run, setup.folder.path, options.is_local)
         self._scrapes = Scrapes()

@@ -60,8 +60,9 @@ class Uptake:
 
 def require_the_run(run: Run, client: Client) -> None:
     """A run that `update --rescore` has made answers to the files of the one before. Raises InvalidInput or Unsure."""
-    if (answering := client.in_use().run_id) not in ("", run.run_id):
+    client.this_peer()
+    if client.run_id != run.run_id:
         raise InvalidInput(
-            f"the ring has been rescored, and is now the run {answering}. This needs that run's settings and code, so "
-            "give it the folder of `evoring up`, or a new client file"
+            f"the ring has been rescored, and is now the run {client.run_id}. This needs that run's settings and "
+            "code, so give it the --dir of `evoring up` or of a peer, or a new client file"
         )

@@ -1,5 +1,7 @@
 """Errors that a person can act on. Each is shown as one message, never as a traceback."""
 
+OUTSIDE = "the old result lies outside the space"  # so the function was not called, and no evaluation counts
+
 
 class EvoringError(Exception):
     """Something the user can put right; the message says what."""
@@ -7,6 +9,10 @@ class EvoringError(Exception):
 
 class InvalidInput(EvoringError):
     """A file, an argument or a request is wrong (HTTP 400)."""
+
+
+class OutsideTheSpace(InvalidInput):
+    """A structure, or its large arrays, that a function's space does not have."""
 
 
 class NotFound(EvoringError):

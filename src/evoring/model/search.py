@@ -330,9 +330,7 @@ class Run(Search, frozen=True, kw_only=True):
 
     @property
     def rescorings(self) -> int:
-        """How many runs have had its keys before it. `update --rescore` puts that after a dot in the id."""
-        number = self.run_id.partition(".")[2].partition(".")[0]
-        return int(number) if number.isdecimal() else 0
+        return rescorings_before(self.run_id)
 
     def with_baseline(self, baseline: Baseline) -> "Run":
         return msgspec.structs.replace(self, reference=msgspec.structs.replace(self.reference, baseline=baseline))
@@ -353,6 +351,12 @@ CONFIGURABLE = (
     "members.retire_after_s",
     "fork.without",
 )
+
+
+def rescorings_before(run_id: str) -> int:
+    """How many runs have had its keys before it. `update --rescore` puts that after a dot in the id."""
+    number = run_id.partition(".")[2].partition(".")[0]
+    return int(number) if number.isdecimal() else 0
 
 
 def configured(run: Run, settings: Mapping[str, Any]) -> Run:

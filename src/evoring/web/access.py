@@ -3,6 +3,7 @@
 import hmac
 import ipaddress
 
+RUN_HEADER = "Evoring-Run"  # the id of the run that answers, since a rescored run has the keys of the last
 PEER_NAME = "peer.evoring.invalid"
 """Every peer's certificate carries this name, so a client can check it whatever address leads there."""
 

@@ -18,11 +18,11 @@ import time
 from collections import defaultdict, deque
 from contextlib import closing, suppress
 from typing import NamedTuple, Self
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
-from evoring.web.access import PEER_NAME, is_loopback, proof_at
+from evoring.web.access import PEER_NAME, RUN_HEADER, is_loopback, proof_at
 
 _CONNECT_TIMEOUT_S = 3.0
 _LONGEST_QUIET_S = 30
@@ -78,6 +78,7 @@ class Link:
 
     def __init__(self, run: Run, endpoint: Endpoint, timeout_s: float) -> None:
         self.endpoint = endpoint
+        self.run_id = ""  # of the last answer that had one
         self._run = run
         self._timeout_s = timeout_s
         self._headers = {"Authorization": f"Bearer {run.api_token}".encode(), "Content-Type": b"application/json"}
@@ -162,6 +163,7 @@ class Link:
         except BaseException:
             connection.close()
             raise
+        self.run_id = unquote(response.getheader(RUN_HEADER, "")) or self.run_id
         if not response.will_close:
             self._idle.append(connection)
         return response.status, body

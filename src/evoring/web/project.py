@@ -55,7 +55,6 @@ class InUse(msgspec.Struct):
     folders: tuple[str, ...] = ()  # where it looks for updates
     serial: int = 0  # of the last update that it has found
     takes_turns: bool = False  # its evaluations run one at a time
-    run_id: str = ""
 
 
 def key_of(run: Run) -> str:

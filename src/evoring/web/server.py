@@ -11,13 +11,14 @@ import ssl
 import time
 from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING, NamedTuple, cast
+from urllib.parse import quote
 
 from aiohttp import web
 
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.search import Run
 from evoring.web import dashboard, limits, scrapes
-from evoring.web.access import link_key, proof, proof_at, signature, viewing_key
+from evoring.web.access import RUN_HEADER, link_key, proof, proof_at, signature, viewing_key
 from evoring.web.answers import Refused, as_json, overloaded, refusal
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection, Door
@@ -121,6 +122,7 @@ class _Gate:
         process: Process,
     ) -> None:
         self._listens_at = place
+        self._run_header = {RUN_HEADER: quote(run.run_id)}
         self._door = door
         self._scraped = scraped
         self._token = run.api_token.encode()
@@ -214,6 +216,8 @@ class _Gate:
             response = as_json({"link": key, "viewing": self._viewing_key.decode()})
         elif (response := await self._call(request)).status == 200 and scrapes.HEADER in request.headers:
             self._scraped.note(began, *(request.get_extra_info("peername") or ("", 0))[:2])
+        if not (refused or response.prepared):  # large weights have been sent by now
+            response.headers.update(self._run_header)
         if (not is_proof and self._door.takes_a_place_back()) or not request.content.is_eof():
             response.force_close()
         return await send(request, response)

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from evoring.model.candidate import ID_BYTES, Structure
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, OutsideTheSpace
 from evoring.optimize.space import Array
 from evoring.optimize.spaces.parts import Cells, Part, Spare, outside
 
@@ -140,9 +140,11 @@ class LargeArrays:
     @contextmanager
     def holding(self, weights: bytes) -> Iterator[None]:
         if weights and len(weights) != self.size * SINGLE.itemsize:
-            raise InvalidInput(f"weights of {len(weights):,} bytes are not the space's {self.size:,} float32 numbers")
+            raise OutsideTheSpace(
+                f"weights of {len(weights):,} bytes are not the space's {self.size:,} float32 numbers"
+            )
         if weights and self._bounds and self.clipped(np.frombuffer(weights, SINGLE).copy()).tobytes() != weights:
-            raise InvalidInput("its arrays lie outside the space's bounds")  # which a fork has narrowed
+            raise OutsideTheSpace("its arrays lie outside the space's bounds")  # which a fork has narrowed
         before, self.weights = self.weights, weights
         try:
             yield

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from evoring.model import limits
 from evoring.model.candidate import Structure, canonical
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, OutsideTheSpace
 from evoring.optimize.space import MAX_PARAMETERS, Array, Choice, Float, Int, List, Space
 from evoring.optimize.spaces import constants
 from evoring.optimize.spaces.constants import Constant
@@ -81,9 +81,12 @@ class Encoding:
             raise InvalidInput(f"the space's values take up to {size:,} bytes; the limit is {limits.STRUCTURE_BYTES:,}")
 
     def encode(self, structure: Structure) -> list[float]:
-        """Raises InvalidInput for a structure that is not in the space."""
+        """Raises OutsideTheSpace."""
         point = [math.nan] * len(self.axes)
-        self.root.encode(structure, point)
+        try:
+            self.root.encode(structure, point)
+        except InvalidInput as error:
+            raise OutsideTheSpace(str(error)) from None
         return point
 
     def decode(self, point: Sequence[float]) -> Structure:

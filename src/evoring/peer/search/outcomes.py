@@ -7,6 +7,7 @@ import itertools
 import math
 from collections.abc import Iterable, Sequence
 
+from evoring.model.errors import OUTSIDE
 from evoring.peer.context import Context
 from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed, Parents
 from evoring.peer.search.calls import Calls
@@ -128,7 +129,7 @@ class Outcomes:
         id = order.ids[failure.job - order.job]
         is_stuck = self._repeats.stuck and not self._passing_on.others_may_work
         failure = failures.with_patience(id, failure, child is not None, is_stuck)
-        if was_made := failure.began and failure.error != WITHDRAWN:
+        if was_made := failure.began and failure.error not in (WITHDRAWN, f"Infeasible: {OUTSIDE}"):
             state.count_failure(failure)
             self._ctx.history.add(order, failure, state.evaluations, self._ctx.session, state.made)
         state.outbox.expected.pop(id, None)
