@@ -12,6 +12,10 @@ from tests.web.browser import PHONE, chromium, needs_chromium, new_page, overflo
 
 pytestmark = needs_chromium
 
+SLOW_AT_THE_END = """() => {
+  const usual = leaders.refresh.bind(leaders);
+  leaders.refresh = (question, ...rest) => usual(() => sleep(finishedAt > 0 ? 2000 : 0).then(question), ...rest);
+}"""
 CLIMB = """
 import os, evoring
 
@@ -93,6 +97,7 @@ def test_a_page_that_is_open_at_the_end_keeps_the_best_and_the_leaders(tmp_path,
     with new_page(browser) as page:
         page.goto(until(lambda: re.search(r"Dashboard: (\S+)\n", launcher.output), "the link")[1])
         expect(page.locator("#top-note")).to_contain_text("exact")
+        page.evaluate(SLOW_AT_THE_END)
         launcher.ask(0, Client.stop)
         launcher.wait()
         expect(page.locator("#offline")).to_contain_text("The run has finished, and this peer has exited.")

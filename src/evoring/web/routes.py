@@ -42,7 +42,8 @@ _POLL_FAN_OUT = 24
 _USUAL_PAGE_ROWS = 2000
 _LONGEST_WAIT_S = 60
 _MOST_GENERATIONS = 32
-_LAST_LOOK_S = 3.0  # for a page to read the final leaders
+_LAST_LOOK_S = 8.0  # at most, for a page to read the final leaders
+_OTHER_PAGES_S = 1.5  # once one has
 _LAST_READ_S = 4.0  # less than a page allows beyond its wait
 
 
@@ -150,6 +151,8 @@ class Routes:
         return as_json(dashboard.overview(self._run, status))
 
     async def _this_peer(self, request: web.BaseRequest) -> web.StreamResponse:
+        if _flag(request, "seen"):
+            self._watched_until = min(self._watched_until, time.monotonic() + _OTHER_PAGES_S)
         is_watched = (self._pages_waiting > 0 and self._api.is_finished) or time.monotonic() < self._watched_until
         return as_json(msgspec.structs.replace(await self._api.this_peer(), is_watched=is_watched))
 

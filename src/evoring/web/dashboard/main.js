@@ -22,6 +22,7 @@ const ringView = new RingView(byId("ring"));
 let panel = {}; // what the address's fragment has opened
 let finalEpoch; // in which the best was read after the finish, and so stays true without a majority
 let finishedAt = -Infinity;
+let isAwaited = false; // `evoring run` keeps its peers up until the page has read the final leaders
 let isGathering = false;
 let isExploring = false;
 let wake = () => {}; // ends the wait between two refreshes
@@ -192,7 +193,12 @@ async function keepRefreshing() {
   for (;;) {
     const woken = new Promise((resolve) => (wake = resolve));
     if (!document.hidden && peerNow() - overview.time > WATCH_S) doubtEverything(); // the machine has slept
+    const began = performance.now();
     await refresh().then(render).catch(showOwnFault);
+    if (isAwaited && began >= finishedAt && !leaders.error) {
+      isAwaited = false;
+      read("peer?seen=true").catch(() => {});
+    }
     const usualMs = document.hidden ? 1000 * WATCH_S : REFRESH_MS;
     const timer = setTimeout(wake, performance.now() - finishedAt < REFRESH_MS ? LAST_COUNTS_MS : usualMs);
     await woken;
@@ -213,7 +219,7 @@ async function watchForTheFinish() {
       best.set(answer.status.best);
       best.finalEpoch = answer.status.epoch; // no other read may get through
     }
-    finishedAt = performance.now();
+    [finishedAt, isAwaited] = [performance.now(), true];
     showVerdict(overview);
     wake();
   };
