@@ -86,7 +86,7 @@ class ProblemSettings(Section, frozen=True):
     # written for that. Set it if one call scores many points in little more time than one. See journal/batches.md.
     batch: Annotated[int, Meta(ge=0, le=100_000)] = 0
     # How many calls of `breed` a peer runs at once, apart from its evaluators. With a model that takes 11 s to answer,
-    # 32 raised the cores' use from 6% to 50%. At 0 the evaluators breed, which is far quicker for a cheap `breed`, and
+    # 32 raised the cores' use from 6% to 44%. At 0 the evaluators breed, which is far quicker for a cheap `breed`, and
     # needs none that is safe for threads. Set it if `breed` waits for something. See journal/breeders.md.
     breeders: Annotated[int, Meta(ge=0, le=limits.BREEDERS)] = 0
 
