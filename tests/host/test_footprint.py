@@ -54,6 +54,11 @@ def test_a_short_run_and_a_run_of_unknown_size_are_not_refused(room):
     assert room(4, 0, 0, replace(HEAVY, candidate_bytes=0)) == []
 
 
+def test_niches_alone_bring_no_warning_that_the_leaders_do_not_fit():
+    run = replace(HEAVY, candidate_bytes=200, problem=replace(HEAVY.problem, niches=(4,)))
+    assert "will fit" not in footprint.describe(run, 1)
+
+
 def test_the_budget_that_is_advised_holds_every_leader():
     advised = footprint.describe(HEAVY, 1).rpartition("archive.disk_mb = ")[2].split()[0]
     for disk_mb, fits in ((int(advised), True), (0.95 * int(advised), False)):

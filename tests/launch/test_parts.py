@@ -45,6 +45,13 @@ def test_a_finish_does_not_count_once_the_run_has_gone_on(tmp_path, events, has_
     assert Output(tmp_path / "log", tmp_path / "events").saw_finish() == has_finished
 
 
+@pytest.mark.parametrize(("before", "times"), [("fitness_checking", 1), ("fitness_checking fitness_verified", 0)])
+def test_a_machine_says_once_why_its_first_evaluation_fails(tmp_path, before, times):
+    output, names = Output(tmp_path / "log", tmp_path / "events"), (*before.split(), *["evaluation_failed"] * 3)
+    (tmp_path / "events").write_text("".join(f'{{"time":1,"event":"{name}","error":"no solver"}}\n' for name in names))
+    assert [each.endswith(": no solver") for each in output.look(with_milestones=True)] == [True] * times
+
+
 def test_pauses_double_to_a_minute_and_are_forgotten_once_a_peer_has_settled():
     backoff = Backoff()
     assert [backoff.after(1.0) for _ in range(11)] == [0, 0.25, 0.5, 1, 2, 4, 8, 16, 32, 60, 60]

@@ -245,7 +245,7 @@ def describe(run: Run, evaluators: int) -> str:
             "in proportion to archive.size."
         )
     budget = Budget(run.archive, _peers(run))
-    if (fitting := budget.leaders_that_fit(run.candidate_bytes)) < _leaders(run):
+    if (fitting := budget.leaders_that_fit(run.candidate_bytes)) < _within_the_budget(run, budget.leaders):
         enough_mb = math.ceil(budget.disk_mb_for_all_leaders(run.candidate_bytes))
         lines.append(
             f"Only the best {fitting:,} or so will fit once joins have made the ring uneven, not the "

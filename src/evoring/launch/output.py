@@ -40,6 +40,7 @@ class Output:
         self._log_start, self._events_read = _size(log), _size(events)
         self._events_start = self._events_read
         self.turns = ""  # the warning, once a look has shown that its evaluations take turns
+        self._is_checking = False  # whether it may evaluate, and no failure of that check has been told
         self._trimmed = ""  # the end of what was cut from the log
         self._began = time.monotonic()
         self._next_look = self._began + SOONEST_LOOK_S
@@ -101,6 +102,11 @@ class Output:
                         messages += [] if report.outcome == "new" else [report.message]
                     elif b'"event":"unreachable"' in line:
                         messages.append(str(msgspec.json.decode(line).get("message")))
+                    elif b'"event":"fitness_' in line:
+                        self._is_checking = b'"event":"fitness_checking"' in line
+                    elif self._is_checking and with_milestones and b'"event":"evaluation_failed"' in line:
+                        self._is_checking, error = False, msgspec.json.decode(line, type=Failure).error
+                        messages.append(f"Its trial evaluation fails, and it keeps trying; see {self._log}: {error}")
                     elif b'"event":"taking_turns"' in line:
                         self.turns = TAKING_TURNS.format(files=msgspec.json.decode(line).get("files"))
         return messages
