@@ -29,6 +29,8 @@ An engineer with a simulator had to write a Python wrapper, and the first one th
 - **Under `minimize`, files over 1 MB were copied from the disk,** and left to the watch on undeclared data. An edit in mid-call that changed only a tenth of the space passed its check, and 3 wrong scores counted. That watch repeats one known result, so it is a net and no proof. `minimize` now holds the whole template in memory, and the same trial has none.
 - **Each failure cost a new worker,** as after any exception, though no user code had run in it. With 56% failing, 400 evaluations of the example took 38 s on 3 busy cores. Keeping the worker made that 10 s, in one run each. But the worker then began its next evaluation before the peer had read the failed one's output, so the failure now carries that itself.
 - **The example's optimum first lay at the edge of failing designs,** and 46% of 400 evaluations failed, at a share that did not fall. The search learns nothing from a failure. A model of where failures lie would help every function, and was not built. The manual advises a constraint.
+- **A port from the manual alone found figures that were read wrongly, with no error.** The label `Cd` took a later `Cl/Cd = 30` or `delta Cd = 30`, and a nested JSON key overruled the one at the top. `column` skipped empty cells, and split `"wing 7"` and `1,5;2,5`. Preferring the plain mention would be as wrong for `final Cd`, so that clash now fails. A value too wide for `{x:6.2f}` shifted the deck's later columns.
+- **That port also missed two things, which are not built.** A timeout keeps neither folder nor log: the fork server removes the folder before the peer knows the cause. And nothing writes the best design's deck, so it must be filled in by hand. With MPICH, each aborted or killed run left 2 MB in `/dev/shm`.
 
 ## Measurements
 
@@ -46,4 +48,4 @@ So edits cost nothing that shows, and `Command` is no quicker than a careful wra
 
 By itself, a call took 12.7 ms where the bare program took 4.5 ms, on a busy machine. Of the difference, 5.8 ms were two `rmdir`s on its disk.
 
-It was also tried with ngspice 39 for two objectives, a linked mesh of 300 MB, a fork after an edit of the template, and a joined machine without the project, both from a search file and from `minimize`. OpenFOAM and MPI were not tried.
+It was also tried with ngspice 39 for two objectives, a linked mesh of 300 MB, a fork after an edit of the template, and a joined machine without the project, both from a search file and from `minimize`. A program of two MPICH ranks left no process through aborts and timeouts. OpenFOAM was not tried.

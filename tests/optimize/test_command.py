@@ -108,6 +108,12 @@ def test_text_that_a_shell_would_parse_is_refused_before_the_search(line):
         ("7e0 fitness\n", 7),
         ("fitness 8\n", 8),
         ("# Time\tfitness\tother\n1 5 0\n2 9 0\n", 9),
+        ("fitness = 1\nmass/fitness = 30\nmass * fitness: 7\n", 1),
+        ("delta fitness = 30\nstep 2 fitness = 1\nfinal fitness = 1\n", 1),
+        ("initial fitness = 30\nfinal fitness = 1\n", 1),
+        ('{"fitness": 1, "baseline": {"fitness": 2, "error": NaN}}', 1),
+        ('{"fitness": 2}\n{"fitness": 1}\n', 1),
+        (',name,gap,fitness\n0,"wing 7, left",,1\n', 1),
     ],
 )
 def test_a_result_as_programs_write_it(content, expected):
@@ -131,11 +137,23 @@ def read_again(result, objectives=()):
         ("fitness = 1,5", "as '1,5'"),
         ("fitness = 10k", "as '10k'"),
         ("1e999", "no finite number"),
+        ("fitness = 1\ndelta fitness = 30\n", "both `fitness` and, later, `delta fitness`"),
     ],
 )
 def test_an_unreadable_result_says_why_and_no_earlier_one_stands_in(content, reason):
     with pytest.raises(EvoringError, match=reason):
         read(content)
+
+
+@pytest.mark.parametrize("line", [",2,3", '"wing 7",2,3', "1,5;2;3,5", "1, (2, 3)"])
+def test_empty_and_quoted_cells_and_decimal_commas_shift_no_column(line):
+    assert read(line, {"fitness": {"column": 2}}).fitness == 2
+
+
+@pytest.mark.parametrize(("line", "reason"), [("1,,3", "no column 2"), ("1;2,5", "as '2,5'"), ('1,"2,5"', "as '2,5'")])
+def test_no_neighbour_stands_in_for_a_cell(line, reason):
+    with pytest.raises(EvoringError, match=reason):
+        read(line, {"fitness": {"column": 2}})
 
 
 def test_objectives_constraints_and_metrics():
@@ -171,10 +189,29 @@ def test_a_mistake_is_refused_before_the_search(options, reason):
     assert not Path("runs").exists()
 
 
+def test_a_value_that_would_shift_fixed_columns_is_refused():
+    assert Command("echo {x:1.3e}")({"x": -123}).fitness == -123
+    with pytest.raises(InvalidInput, match=r"-123\.00 takes 7 columns"):
+        Command("echo {x:6.2f}")({"x": -123})
+
+
 def test_a_script_from_windows_is_named():
     write(run="#!/bin/sh\r\necho 1\r\n")
     with pytest.raises(EvoringError, match="The script run has Windows line endings"):
         Command("./run", "case")({})
+
+
+@pytest.mark.parametrize("line", ["./run", ["./run"]])
+def test_a_program_that_may_not_run_points_to_the_temporary_folder(line):
+    write(run="echo 1")
+    with pytest.raises(EvoringError, match="not executable, or TMPDIR is mounted with noexec"):
+        Command(line, "case")({})
+
+
+def test_minimize_shows_the_cause_of_a_failure(capfd):
+    command = Command("[ {n} -lt 9 ] && echo 1")
+    evoring.minimize(command, {"n": evoring.Int(0, 12)}, evaluations=3, workers=1, points=[{"n": n} for n in (0, 9, 1)])
+    assert "only counted.\nthe command exited with status 1\nIts folder is " in capfd.readouterr().err
 
 
 def test_the_last_failed_folders_are_kept_and_those_of_a_power_cut_are_removed(tmp_path):

@@ -513,9 +513,10 @@ def _watching(look: Callable[[], None]) -> Iterator[None]:
         thread.join()
 
 
-def _users_part(failure: _Event) -> str | None:
-    """The traceback without the evaluator's own frames."""
-    return _OWN_FRAME.sub("", failure.traceback) if failure.traceback else failure.error
+def _users_part(failure: _Event) -> str:
+    """The traceback without the evaluator's own frames. That of a program or a timeout lacks the cause."""
+    details, error = _OWN_FRAME.sub("", failure.traceback or ""), failure.error or ""
+    return details if "Traceback (most" in details or error in details else f"{error}\n{details}".rstrip()
 
 
 class _EventTail:

@@ -4,11 +4,13 @@ The last mention of a figure counts. If that is no number the evaluation fails, 
 """
 
 import codecs
+import json
 import math
 import mmap
 import os
 import re
 from collections import deque
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -20,7 +22,8 @@ from evoring.model.search import Count, stays_inside
 STDOUT = "stdout"
 _TAIL_BYTES = 65_536
 _NUMBER = re.compile(rb"([+-]?(?:\d+\.?\d*|\.\d+))(?:[eEdDqQ]([+-]?\d+)|([+-]\d{3}))?")
-_CELL = re.compile(rb'[^\s,;"()\[\]]+')
+_CELL = rb'"[^"]*"|[^\s,;"()\[\]]+%b|(?:^|(?<=[,;]))(?=\s*[,;])'  # quoted, plain or empty
+_QUALIFIER = re.compile(rb"(?:([A-Za-z_]+) |(?<=[\w)])( ?[/*+^] ?))\Z")  # as in "delta Cd" and "Cl/Cd"
 _WORD = rb"[^\s,;}]+(?:,\d+)?"  # with a decimal comma, so that "1,5" is not read as 1
 
 Content = bytes | mmap.mmap
@@ -97,16 +100,21 @@ def _content(name: str, folder: Path, stdout: Path) -> Content:
         return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 
 
+def _cells(line: bytes) -> list[bytes]:
+    """Between semicolons, a comma is a decimal one."""
+    return [each.strip(b'" ') for each in re.findall(_CELL % (rb"(?:,\d\w*)?" * (b";" in line)), line)]
+
+
 def _rows(content: Content) -> list[list[bytes]]:
     """The words of its last lines, without comments."""
     lines = content[-_TAIL_BYTES:].splitlines()[len(content) > _TAIL_BYTES :]
-    return list(filter(None, (_CELL.findall(line) for line in lines if not line.lstrip().startswith(b"#"))))
+    return list(filter(None, (_cells(line) for line in lines if not line.lstrip().startswith(b"#"))))
 
 
 def _column_of(label: bytes, content: Content, last: list[bytes]) -> int | None:
     """If the file ends with a table that has such a heading."""
     for line in content[:_TAIL_BYTES].splitlines() if last and _NUMBER.fullmatch(last[0]) and label not in last else ():
-        heads = _CELL.findall(line.lstrip(b"# ")) if label in line else []
+        heads = _cells(line.lstrip(b"# ")) if label in line else []
         if label in heads and len(heads) == len(last) and not any(map(_NUMBER.fullmatch, heads)):
             return heads.index(label) + 1
     return None
@@ -116,15 +124,35 @@ def _find(name: str, figure: Figure, content: Content) -> bytes | None:
     label, last = (figure.label or name).encode(), next(reversed(_rows(content)), [])
     if column := figure.column or (not figure.pattern and _column_of(label, content, last)):
         return b"".join(last[column - 1 : column])
-    label = re.escape(label)
+    if figure.pattern:
+        found = deque(re.finditer(figure.pattern.encode(), content, re.MULTILINE), maxlen=1)
+        return (found[0][1] or b"").strip() if found else None
+    if content[:1] == b"{":
+        with suppress(ValueError, KeyError):  # a key at the top goes before a nested one
+            return json.dumps(json.loads(content[:])[label.decode()]).encode()
+    return _last_mention(label, figure.file, content)
+
+
+def _last_mention(label: bytes, file: str, content: Content) -> bytes | None:
+    """`final Cd` may be the figure and `delta Cd` another, so neither overrules a plain `Cd`."""
     spellings = (
-        rb"""(?<![\w.-])%b["']?[ \t]*[=:][ \t]*(%b|)""" % (label, _WORD),  # also in JSON
-        rb"^[ \t]*%b[ \t]+(\S+)[ \t\r]*$" % label,
-        rb"^[ \t]*(\S+)[ \t]+%b[ \t\r]*$" % label,  # as for Dakota
+        rb"""(?<![\w.-])%b["']?[ \t]*[=:][ \t]*(%b|)""" % (name := re.escape(label), _WORD),  # also in JSON
+        rb"^[ \t]*%b[ \t]+(\S+)[ \t\r]*$" % name,
+        rb"^[ \t]*(\S+)[ \t]+%b[ \t\r]*$" % name,  # as for Dakota
     )
-    pattern = figure.pattern.encode() or b"|".join(spellings)
-    found = deque(re.finditer(pattern, content, re.MULTILINE), maxlen=1)
-    return b"".join(found[0].groups(b"")).strip() if found else None
+    last = plain = None
+    qualifier = ""
+    for found in re.finditer(b"|".join(spellings), content, re.MULTILINE):
+        before = _QUALIFIER.search(content[max(0, found.start() - 40) : found.start()])
+        if not (before and before[2]):
+            last, qualifier = b"".join(found.groups(b"")), before[0].decode() if before else ""
+            plain = plain if before else last
+    if plain not in (None, last):
+        raise Unreadable(
+            f"{file} has both `{label.decode()}` and, later, `{qualifier}{label.decode()}`; "
+            "say which counts with a longer label or a pattern"
+        )
+    return last
 
 
 def _number(name: str, figure: Figure, word: bytes | None) -> float:

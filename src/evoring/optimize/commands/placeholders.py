@@ -11,7 +11,7 @@ from evoring.model.errors import InvalidInput
 
 SEED = "seed"
 _PLAIN = re.compile(r"[\w@%+=:,./-]+")
-_FORMAT = r"[<>^]?[+ ]?0?\d*(?:\.\d+)?[deEfFgGs]"
+_FORMAT = r"[<>^]?[+ ]?0?(?P<width>\d*)(?:\.\d+)?[deEfFgGs]"
 _QUOTED = r"""\\.|'[^']*'|"(?:\\.|[^"\\])*"|`[^`]*`|<<.*"""
 _TAKES_CODE = re.compile(r"-[a-z]*c|-e|--eval")  # as in `bash -lc`, `python -c` and `perl -e`
 
@@ -73,7 +73,10 @@ def _has_odd_text(value: Any) -> bool:
 
 
 def _text(found: re.Match[str], values: Values, code: str = "") -> str:
-    """A float has all its digits, and a list has spaces between its items."""
+    """A float has all its digits, and a list has spaces between its items.
+
+    A value may not shift fixed columns. A width that not even 0 fits, as in `1.6e`, is no column's.
+    """
     items = _items(value := _value(found, values))
     if code and _has_odd_text(value):
         raise InvalidInput(
@@ -84,6 +87,10 @@ def _text(found: re.Match[str], values: Values, code: str = "") -> str:
         raise InvalidInput(f"cannot fill in {found[0]}, as {value!r:.80} is no number or text; name a part of it")
     words = (str(each).lower() if isinstance(each, bool) else each for each in items)
     try:
-        return " ".join(format(each, found["format"] or "") for each in words)
+        texts = [format(each, found["format"] or "") for each in words]
     except ValueError:
         raise InvalidInput(f"cannot fill in {found[0]}, as that format does not fit {value!r:.80}") from None
+    width, widest = int(found["width"] or 0), max(texts, key=len, default="")
+    if width and len(widest) > width and (found["format"][-1] == "s" or len(f"{0:{found['format']}}") <= width):
+        raise InvalidInput(f"cannot fill in {found[0]}, as {widest:.80} takes {len(widest)} columns")
+    return " ".join(texts)

@@ -29,7 +29,11 @@ from evoring.system.taps import LAST_OUTPUT, PIPE_BYTES, TAIL_BYTES
 
 LOOK_S = 0.1  # at a program that has ended, while others that it started hold its pipes
 CHECKED_POINTS = 64
-_NOT_FOUND = 127
+_NOT_FOUND, _NOT_PERMITTED = 127, 126
+_HINTS = {
+    _NOT_FOUND: ", as when a program is neither in the template nor on PATH",
+    _NOT_PERMITTED: ", as when a program is not executable, or TMPDIR is mounted with noexec",
+}
 _Filled = msgspec.Meta(min_length=1)
 
 
@@ -90,7 +94,8 @@ def _run(arguments: list[str], variables: dict[str, str], folder: Path) -> None:
                 arguments, cwd=work, env=environment, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe
             )
         except (FileNotFoundError, PermissionError) as error:
-            raise Unreadable(f"cannot start {arguments[0]} in the template's copy: {error.strerror}") from None
+            hint = _HINTS[_NOT_PERMITTED] * isinstance(error, PermissionError)
+            raise Unreadable(f"cannot start {arguments[0]} in the template's copy: {error.strerror}{hint}") from None
         stack.enter_context(process)
         stack.callback(process.kill)
         for stream, chunk in _output(process):
@@ -101,8 +106,7 @@ def _run(arguments: list[str], variables: dict[str, str], folder: Path) -> None:
     if status < 0:
         raise Unreadable(f"the command was killed by signal {-status} ({signal.strsignal(-status)})")
     if status:
-        hint = ", as when a program is neither in the template nor on PATH" * (status == _NOT_FOUND)
-        raise Unreadable(f"the command exited with status {status}{hint}")
+        raise Unreadable(f"the command exited with status {status}{_HINTS.get(status, '')}")
 
 
 def _output(process: "subprocess.Popen[bytes]") -> Iterator[tuple[int, bytes]]:
