@@ -64,9 +64,9 @@ class Terms(msgspec.Struct, frozen=True):
     kind: str  # of its state
     scores: int  # for which the next waits
     share: float = 1.0  # of the children that are samples
-    burst: int = 0  # so many children of the whole ring are samples first, whatever the share
+    burst: int = 0  # samples that the whole ring draws at once, whatever the share
     group: int = 1  # of samples in a row, which must be of one generation
-    ahead: int = 0  # how many samples the whole ring may have under way, unless it has more cores
+    ahead: int = 0  # how many children the whole ring may have under way beside a burst, unless it has more cores
     merit: float | None = None  # a score that stands for its recent results
     due: int | None = None  # the ring's evaluations at which the next is made without those scores
     has_centre: bool = False

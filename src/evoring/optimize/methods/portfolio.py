@@ -4,8 +4,8 @@ It moves the continuous axes that the best member uses, and keeps that member's 
 after another, so beside the islands it takes part only once every core has had many results, and there is one for each
 entry of its covariance. A sample's tag is its point, after the numbers of its run and its generation.
 
-If evaluations are nearly free, only the number of generations a second matters. It is then
-*plain*: it has no model, and draws each large generation at once. The islands have the time until the next.
+If evaluations are nearly free, only the number of generations a second matters. It then
+draws each large generation at once, and the islands have only a short queue.
 See journal/cma-es.md and journal/budgets-of-time.md.
 """
 
@@ -39,9 +39,9 @@ CENTRE_MEMBERS, MEMBERS = 8, 96
 DOUBLINGS = 5  # of the generation's size, before it is small again
 PATIENCE = 30  # results for each sample that a generation waits for
 LARGEST_SIZE = 64  # of a first generation. More cores only select harder, as a larger one lets the spread grow
-PLAIN_SHARE = 0.05  # beyond a generation, in place of samples that were lost
-PLAIN_AHEAD = 4  # children under way for each core, at least
-PLAIN_QUEUE = 16  # times the patience, as the first samples wait behind the islands' long queue
+FREE_SHARE = 0.05  # beyond a generation, in place of samples that were lost
+FREE_AHEAD = 3  # other children under way, for each core
+FREE_QUEUE = 16  # times the patience, as the first samples wait behind the islands' long queue
 _NUMBERS = struct.Struct("<II")
 _ARRAY, _CMA = 0, 1
 
@@ -105,7 +105,7 @@ class Portfolio(Distribution):
         if strategy := state.strategy:
             before = strategy.best
             is_overdue = asked.evaluations >= _due(state, strategy, asked)
-            if (lacking := strategy.advance(told, rng, not _is_plain(asked))) and not is_overdue:
+            if (lacking := strategy.advance(told, rng, _is_free(asked))) and not is_overdue:
                 terms = self._terms(state, strategy, asked, len(asked.scores) + lacking)
                 return Step(b"", terms, list(range(len(asked.scores))))
             state.pursuit.spend(len(told), self._memory(asked))
@@ -130,10 +130,10 @@ class Portfolio(Distribution):
             share = max(share, SHARE_PER_SAVING * strategy.saving)
         share = 1.0 if self._is_alone else min(max(share, LEAST_SHARE), MOST_SHARE)
         terms = Terms(KIND, scores, share, merit=_merit(state), due=_due(state, strategy, asked), members=MEMBERS)
-        if not _is_plain(asked):
+        if not _is_free(asked):
             return terms
-        ahead = max(strategy.size, PLAIN_AHEAD * asked.cores)
-        return replace(terms, share=1.0 if self._is_alone else PLAIN_SHARE, burst=strategy.size, ahead=ahead)
+        ahead = FREE_AHEAD * asked.cores
+        return replace(terms, share=1.0 if self._is_alone else FREE_SHARE, burst=strategy.size, ahead=ahead)
 
     def _memory(self, asked: Advance) -> int:
         return max(MEMORY_PER_AXIS * len(self._continuous), MEMORY_PER_CORE * asked.cores)
@@ -158,7 +158,7 @@ class Portfolio(Distribution):
         free = self._continuous & ~np.isnan(points[0])
         state.strategy, state.base, state.pursuit = None, points[0], Credit()
         if (axes := int(free.sum())) in CMA_AXES:
-            least = LARGEST_SIZE if _is_plain(asked) else min(asked.cores, LARGEST_SIZE)
+            least = LARGEST_SIZE if _is_free(asked) else min(asked.cores, LARGEST_SIZE)
             size = max(int(6 + 4.5 * math.log(axes)), least) * 2 ** (state.runs % DOUBLINGS)
             mean = rng.uniform(0.3, 0.7, axes) if state.runs else np.nanmean(points[:, free], 0)
             spread = LATER_SPREAD if state.runs or not members else FIRST_SPREAD
@@ -166,12 +166,12 @@ class Portfolio(Distribution):
             state.runs += 1
 
 
-def _is_plain(asked: Advance) -> bool:
+def _is_free(asked: Advance) -> bool:
     return asked.worth_s < DEAR_S
 
 
 def _due(state: State, strategy: Strategy, asked: Advance) -> int:
-    return state.results + PATIENCE * max(strategy.size, asked.cores * (PLAIN_QUEUE if _is_plain(asked) else 1))
+    return state.results + PATIENCE * max(strategy.size, asked.cores * (FREE_QUEUE if _is_free(asked) else 1))
 
 
 def _told(state: State, score: Score) -> Told | None:

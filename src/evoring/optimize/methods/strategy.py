@@ -28,7 +28,7 @@ JUDGED_POINTS = 18
 LATE_PER_TIMELY = 16  # results; with fewer timely ones, a model is judged on stale points alone
 GOOD_AGREEMENT = 0.6  # Kendall's tau
 POOR_AGREEMENT = 0.35  # then the model is not fitted again within the generation
-RESULTS_PER_STEP, MOST_STEPS = 4, 4
+RESULTS_PER_STEP, MOST_STEPS, WHOLE_STEPS = 4, 4, 2
 SAVING_GENERATIONS = 7
 LENGTH = 2.0  # of the kernel, in median distances of the points from the mean
 NUGGET = 1e-10
@@ -90,15 +90,18 @@ class Strategy(msgspec.Struct):
             self.cma.mean + directions @ (np.random.default_rng(seed).standard_normal(len(lengths)) * lengths)
         )
 
-    def advance(self, results: Sequence[Told], rng: Generator, has_a_model: bool = True) -> int:
-        """To the next generation, with all results since this one began. Or else gives how many more it needs."""
+    def advance(self, results: Sequence[Told], rng: Generator, is_whole: bool = False) -> int:
+        """To the next generation, with all results since this one began. Or else gives how many more it needs.
+
+        If generations are evaluated whole, the model saves no evaluation, but takes further steps.
+        """
         count, size = sum(not each.age for each in results), self.size
         usable = [each for each in results if each.age <= OLDEST]
         lacking = max(size - len(usable), math.ceil(TIMELY_SHARE * size) - count, 0)
         if lacking and (count < self.judge_at or self.judge_at >= size):
             return lacking if self.judge_at >= size else min(lacking, self.judge_at - count)
         self._note(results)
-        model, agreement = self._fit(has_a_model)
+        model, agreement = self._fit()
         is_good, is_poor = agreement >= GOOD_AGREEMENT, agreement < POOR_AGREEMENT
         if lacking and not is_good:
             return lacking if is_poor else min(lacking, count)
@@ -109,13 +112,13 @@ class Strategy(msgspec.Struct):
             self._select(np.array([each.point for each in usable]), np.array([each.loss for each in usable]))
         # Many workers bring many late results for each timely one, and the model alone then takes further steps.
         is_known = is_good and 2 * len(self.points) >= len(self.cma.mean) ** 2  # or those steps would go astray
-        steps = min(len(results) // (RESULTS_PER_STEP * count), MOST_STEPS) if is_known else 0
+        steps = is_known * (WHOLE_STEPS if is_whole else min(len(results) // (RESULTS_PER_STEP * count), MOST_STEPS))
         for _ in range(steps):
             self._select(points := self._sample(size, rng), model(points))
         points = self._sample(min(size, LISTED_POINTS), rng)
         self.generation = points[np.argsort(model(points))]
         self.saving += (max(0.0, 1 - len(results) / ((1 + steps) * size)) - self.saving) / SAVING_GENERATIONS
-        self.judge_at = size if is_poor else max(1, len(results) // LATE_PER_TIMELY)
+        self.judge_at = size if is_poor or is_whole else max(1, len(results) // LATE_PER_TIMELY)
         return 0
 
     def _note(self, results: Sequence[Told]) -> None:
@@ -151,13 +154,13 @@ class Strategy(msgspec.Struct):
             some[:] = (basis * np.sign(np.diag(triangle)) * np.linalg.norm(some, axis=1)).T
         return np.asarray(self.cma.mean + steps * lengths @ directions.T)
 
-    def _fit(self, has_a_model: bool) -> tuple[Callable[[Array], Array], float]:
+    def _fit(self) -> tuple[Callable[[Array], Array], float]:
         """A model, and how well it ranks the latest results when each is left out.
 
         It interpolates with a Matérn 5/2 kernel, in the coordinates that make the distribution round. Only ranks
         matter, so it takes whichever of four increasing functions of the losses it ranks best.
         """
-        if not has_a_model or len(self.losses) < self.points.shape[1] + 2 or not np.ptp(self.losses):
+        if len(self.losses) < self.points.shape[1] + 2 or not np.ptp(self.losses):
             return lambda points: np.zeros(len(points)), 0.0
         (directions, lengths), centre = self._shape(), self.cma.mean.clip(0, 1)
         whiten = directions / lengths

@@ -29,6 +29,7 @@ class Sampler:
         self._state = state
         self._source: Generation | None = None  # of the latest sample
         self._draw = Draw(0, 0)  # the next
+        self._scores = 0  # since the first sample of that source
         self._names: dict[bytes, tuple[int, int]] = {}  # of the latest sources, by id
         self._since_the_centre = 0
         self._cores = list[int](), 1  # of those live peers
@@ -43,7 +44,10 @@ class Sampler:
 
     def ahead(self) -> int:
         """How many children this peer may have under way, or 0 if the generation does not say."""
-        return self._part_of(held.header.terms.ahead) if (held := self._held) else 0
+        if (held := self._held) is None:
+            return 0
+        scored = self._scores if self._source is held else 0
+        return self._part_of(held.header.terms.ahead) + max(0, self._part_of(held.header.terms.burst) - scored)
 
     def _part_of(self, count: int) -> int:
         return math.ceil(count * self._ctx.place.capacity / self.cores) if count else 0
@@ -77,6 +81,7 @@ class Sampler:
             alive = self._ctx.members.alive()
             place = bisect.bisect_left(alive, self._ctx.me)
             self._source, self._draw = held, Draw(0, self._ctx.rng.getrandbits(61), place, len(alive))
+            self._scores = 0
             if len(self._names) > len(self._state.children) + CENTRE_EVERY:
                 self._names = dict(list(self._names.items())[-len(self._names) // 2 :])
             self._names[held.record.id] = held.header.name
@@ -95,6 +100,7 @@ class Sampler:
                     scores += self._scored(child, fitness * sign, violation)
             elif isinstance(output, Failed) and output.began and output.error != WITHDRAWN:
                 scores += self._scored(child_of(output.job), -math.inf, math.inf)
+        self._scores += len(scores)
         return self.on_outputs(outputs, scores)
 
     def _scored(self, child: Child | None, score: float, violation: float) -> list[Scored]:
