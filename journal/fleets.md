@@ -57,16 +57,47 @@ The new run file replaces the old in one step, after the hosts have been checked
 
 | Option | Verdict |
 |---|---|
-| Each launcher forks in place when it hears a signed update | It would serve `join`, `launch` and `run` too. But launchers that share a folder would have to agree on moving it, each would have to follow a chain of successors from its own run file, and someone would have to start the new ring. Not built |
+| Each launcher forks in place when it hears a signed update | Chosen for `join`, `launch` and `run`; see below |
 | Back up, fork the backup, and restore | All data passes through one machine, and results between the backup and the stop are lost |
-| `up` moves each host's folder aside, and imports it | Chosen. It needs a fleet |
+| `up` moves each host's folder aside, and imports it | Chosen for a fleet, since `up` also brings new packages and inputs. Both ways move the folders by the same function |
 
 **What the tests found.** A second rescoring was refused only while `status` said `importing`. With a host away it says `not_imported`, so the second went ahead, and every launcher then refused to fork half an import. And since an old client's file now reaches the new run, `backup` with it would have added new scores to a backup of the old run. It, `export` and `reevaluate` now compare the run's id.
+
+### Without a fleet
+
+The operator signs the next run's file, less its keys, and leaves it among the snapshots. `launch/succession.py` has the rest. It was first put off for three reasons, and each had a short answer:
+
+| Doubt | Answer |
+|---|---|
+| Launchers that share a folder must agree on moving it | Each stops its own peers. Whoever finds none running moves them all, under a lock, and replaces the run file last, so a crash repeats the move |
+| Each is started with an old run file | The folder's own copy counts, and only the signed word changes that. A newer invitation does not |
+| Someone must start the new ring | The command does, also for `run`, so that only one ticket exists. It first notes the members and the settings, which the old ring can no longer be asked for when it is repeated |
+
+A new folder inside the old one would have needed no move. But every `--dir`, `--from` and Prometheus's `targets/` would then have had to follow it.
+
+**How the word spreads.** Updates are pulled from a random member every 15 s, which for 600 machines is about ten rounds, with the new ring idle. But a machine that has gone over looks down to the old ring, and still answers at its address. So a launcher asks only members that are down, and a healthy ring sends nothing between machines.
+
+**A wrong guess.** SIGINT was taken to stop a peer without its leaving. With `--leave-on-exit` the first machine left the old ring in good order, so nobody missed it, nobody asked it, and it waited alone. Tests on one machine could not show that, since the command finds every folder there and leaves the word in each. Five network namespaces with separate folders did. A peer that has the word now stays a member on SIGINT.
+
+In those namespaces one of two seeds was cut off, and another machine was killed just as it got the word. The others had gone over 11 s after the first, and the two followed within seconds of their return. The archive had only new scores, and its best was the best of the old run by the function's own log. The three waited 20 to 31 s, most of it for the killed machine. The new run now begins 20 s after the last arrival at the latest.
+
+**The run's id** is a header of every answer and no field, since programs compare whole answers. A client refuses an earlier run than one that it has seen, or a machine that had missed the change could give it an old score.
+
+## A host under a new name
+
+A host's folder bears the name by which it is listed, since homes may be shared. When a machine's address changed, its peer moved by itself. But once its line was edited, `up` made a second folder there, took the first peer's answer for success, and advised draining a live member. `down` would have left that peer running, and `update --rescore` never began its new run. A folder now notes its machine's host name and id, and a newly listed host takes the folder of an unlisted one if both match.
 
 ## Figures
 
 Five hosts in network namespaces shared two cores with the client, on a busy machine. The first `up` took 17 s, and sent each host 56 MB. Three upgrades in a row followed, each to another wire version and with one host switched off. Each sent a host 1.3 MB, and the longest gap between two evaluations of a host was 3.4 to 4.7 s. `best` answered at once after each. The command took 19 s, of which 10 were the wait for the absent host.
 
-The target that 50 hosts take under twice as long as 5 has not been measured, since 50 would share those two cores. All steps run side by side, so the client's uplink decides: 50 times 56 MB is 22 s at 1 Gbit/s and 2 s at 10. One host alone took 9 s, so the first `up` should miss the target on the slower link. Upgrades and resumes send too little for that to matter.
+The target is that 50 hosts take under twice as long as 5. On three busy cores that the client and all hosts shared, it was missed, in one run each. Five of the 50 failed by a fault of the test bed:
+
+| First `up` | Time | The hosts' CPU | `up`'s own CPU | Its `ssh`s and the trial | Sent |
+|---|---|---|---|---|---|
+| 5 hosts | 13 s | 15.5 s | 4.2 s | 1.9 s | 278 MB |
+| 45 hosts | 78 s | 151 s | 9.6 s | 15.1 s | 2,507 MB |
+
+So 86% of the CPU time was the hosts' own, 3.4 s each, which real hosts spend side by side. The client pays 0.47 s and 56 MB for each further host, 70% of that in `ssh`. For 50 that is 22 s of a link of 1 Gbit/s, so the first `up` must miss the target there. A repeat sends 0.6 MB and costs the client 0.16 s for each host. `python -m tests.fleet.many_hosts N` times the same steps.
 
 Two more wrong guesses showed in those runs. Hosts were given each other as `--join`, so one on which another run had the port turned all others away; they are now only addresses where peers were last seen. And a module on `PYTHONPATH` that has no version is in no list of the run's packages, so the build also follows the problem's imports.

@@ -55,4 +55,4 @@ def test_a_backup_goes_on_in_a_fleet_of_which_only_the_best_are_then_rescored(ho
     evoring("status", "--dir", ring, "--watch")
     (read,) = events(hosts.place(1) / "ring/peer-m0/events.jsonl", "import_read")
     assert read["rescored"] == 3 and read["dropped"] >= 5 and not read["kept"]
-    assert "--rescore needs the --dir of `evoring up`" in refusal("update", "--rescore", "--dir", local)
+    assert "--keep-serving` starts them" in evoring("update", "--rescore", "--dir", local, code=1).stderr

@@ -79,9 +79,7 @@ def join(
     """
     if invitation.is_file():
         _require_whole(invitation, needs_contacts=not (at or given.join or RingFolder(given.dir).all_data()))
-    offset = given.http_port - given.port  # a member of --join is taken to have its two ports as far apart as ours
-    beside = (each._replace(port=each.port + offset).address for each in map(Endpoint.parse, given.join) if offset)
-    named = Contacts(http=(*(Endpoint.parse(each).address for each in at), *beside))
+    named = Contacts(http=(*(Endpoint.parse(each).address for each in at), *given.seeds_for_clients()))
     follower = threading.Thread(target=_follow, args=[RingFolder(given.dir)], daemon=True)
 
     def start_following(*peers: str) -> tuple[str, ...]:

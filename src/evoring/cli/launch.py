@@ -1,5 +1,6 @@
 """`evoring launch`, which runs this machine's peers of a ring."""
 
+import math
 import os
 import time
 from collections.abc import Callable, Sequence
@@ -18,14 +19,14 @@ from evoring.cli.words import named
 from evoring.evaluate.checks.hashing import require_hashes
 from evoring.host.resources import allowed_cores
 from evoring.host.zone import zone_label
-from evoring.launch import resume
+from evoring.launch import resume, succession
 from evoring.launch.addresses import address as spell_address
 from evoring.launch.addresses import check_ports
 from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.own_address import OwnAddress
 from evoring.launch.share import evaluators_here, even_share, parse_ids, room_for, spell_ids
 from evoring.launch.silence import Silence
-from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
+from evoring.launch.supervisor import PATIENCE_S, Plan, Rescored, Supervisor, refusal_of
 from evoring.launch.takeover import silent_peers
 from evoring.launch.width import peers_to_feed, with_siblings
 from evoring.model import limits
@@ -35,6 +36,7 @@ from evoring.model.search import Contacts, Run
 from evoring.results.ending import Ending
 from evoring.results.fork.folders import remember
 from evoring.system.terminal import say, warn
+from evoring.web.link import Endpoint
 
 T = TypeVar("T")
 
@@ -95,6 +97,11 @@ class Launching:
     old: Old = None
     patience_s: Seconds | None = None
 
+    def seeds_for_clients(self) -> list[str]:
+        """A member of --join is taken to have its two ports as far apart as ours."""
+        offset = self.http_port - self.port
+        return [each._replace(port=each.port + offset).address for each in map(Endpoint.parse, self.join) if offset]
+
 
 def launch(run_file: Path, /, *, given: Launching, exiting: Exiting = USUAL_EXIT) -> None:
     """Keep this machine's peers running.
@@ -133,6 +140,8 @@ def keep_running(
         known = *given.join, *run.contacts.peers
         address = OwnAddress(given.host, "--host", lambda: (*known, *folder.contacts().peers, *recorded))
         _install(run_file, folder, given.old)
+        succession.advance(folder, warn, waits=False)
+        run = run if (present := folder.load_run()).run_id == run.run_id else present
         if not has_ids:
             first = str(share[0]) if share else _pick(folder, spell_address(address.last, given.port), held)
             check_ports(*ports, len(share := with_siblings(folder, first, wanted)))
@@ -145,8 +154,14 @@ def keep_running(
         _announce(run, plan, allowed_cores())
         return run, plan
 
-    with ExitStack() as held:
-        _supervise(*_retrying(prepare, held, given.patience_s or 0.0), exiting)
+    while True:
+        with suppress(Rescored), ExitStack() as held:
+            return _supervise(*_retrying(prepare, held, given.patience_s or 0.0), exiting, given)
+        with suppress(KeyboardInterrupt):
+            succession.advance(RingFolder(given.dir), warn, waits=True)
+            patience_s = math.inf  # a machine that has yet to follow turns the new peers away
+            continue
+        return None
 
 
 def _for_the_peers(exiting: Exiting, host: str, zone: str) -> tuple[str, ...]:
@@ -223,6 +238,11 @@ def _install(run_file: Path, folder: RingFolder, old: Path | None) -> None:
     It holds nothing that depends on what this machine sees just now, since it outlasts that and others may share it.
     """
     run = replace(load_run_as_written(run_file), copied_from=(os.path.abspath(run_file.parent),), contacts=Contacts())
+    if folder.run_file.exists() and _is_rescored(run, held := load_run_as_written(folder.run_file)):
+        copied_from = tuple(dict.fromkeys((*run.copied_from, *held.copied_from)))
+        if copied_from != held.copied_from:
+            write_run(replace(held, copied_from=copied_from), folder.run_file, update=True)
+        return
     remember(run, old, folder)
     folder.create()
     try:
@@ -240,10 +260,16 @@ def _install(run_file: Path, folder: RingFolder, old: Path | None) -> None:
         warn(resume.STILL_RUNNING)
 
 
-def _supervise(run: Run, plan: Plan, exiting: Exiting) -> None:
+def _is_rescored(run: Run, held: Run) -> bool:
+    """Either may be the later. The folder's run follows only the operator's word."""
+    return held.rescorings != run.rescorings and (held.secret, held.api_token) == (run.secret, run.api_token)
+
+
+def _supervise(run: Run, plan: Plan, exiting: Exiting, given: Launching) -> None:
     supervisor, missed_the_finish = Supervisor(plan, warn, say), False
     ending, silence = Ending(run, plan.folder, plan.peers, exiting.linger_s), Silence(plan.folder, warn)
-    with suppress(KeyboardInterrupt), supervisor.running():
+    watching = succession.watching(plan.folder, supervisor, warn, given.seeds_for_clients)
+    with suppress(KeyboardInterrupt), supervisor.running(), watching:
         while not missed_the_finish and not supervisor.idle.wait(RETRY_S):
             missed_the_finish = exiting.exit_when_finished and ending.was_missed()
             silence.ask_if_due(run, supervisor.loaded_addresses())

@@ -1,38 +1,122 @@
-"""`evoring update --rescore`, which forks a fleet's run in place. See journal/fleets.md.
+"""`evoring update --rescore`, which forks a run in place. See journal/fleets.md.
 
-The fork has the old run's keys, so clients' files stay good, and another id, so peers of the two never talk. It
-replaces the folder's run file in one step, just before the hosts stop. From then on any `up` completes the change.
+The fork has the old run's keys, so clients' files stay good, and another id, so peers of the two never talk. In a fleet
+it replaces the folder's run file in one step, just before the hosts stop, and any `up` then completes the change. Any
+other ring's launchers follow a signed word.
 """
 
+import itertools
 import os
 import secrets
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from evoring.cli import up, words
 from evoring.cli.fork import forked
+from evoring.cli.target import USUAL_WAIT_S, RunFile, Target
 from evoring.client import Client
-from evoring.evaluate.project import snapshot
+from evoring.evaluate.project import snapshot, updates
 from evoring.fleet.hosts import Fleet, read_hosts, recall, remember
-from evoring.launch import resume
+from evoring.fleet.rollout import STRAGGLERS_S
+from evoring.launch import resume, succession
 from evoring.launch.folder import RingFolder
-from evoring.model.errors import Conflict
-from evoring.model.files import load_run, load_search, write_run
-from evoring.model.search import Run, configured
+from evoring.launch.uptake import ANSWER_S, PAUSE_S, THREADS, Uptake, require_the_run
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
+from evoring.model.files import STORE, load_run, load_search, write_private, write_run
+from evoring.model.health import health
+from evoring.model.search import Run, Search, StopRules, configured
 from evoring.model.syncing import sync_name
 from evoring.model.views import Status
 from evoring.system.terminal import say
 
+NO_OPERATOR = "this run has no operator's key, so its snapshot cannot change; `evoring fork` the run"
+CUT_SHORT = "The last `update --rescore` was cut short, so this completes it."
+PATIENCE_S = 45.0  # for the first peer to come over
 
-def rescore(folder: RingFolder, top: int | None) -> None:
+
+class _Unfinished(msgspec.Struct, frozen=True):
+    """What the old ring can no longer be asked."""
+
+    settings: dict[str, Any]
+    addresses: dict[int, str]  # of its members
+    down: list[int]
+
+
+def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path | None) -> None:
+    if not (run := succession.latest(target.load_run(run_file))).operator or run.problem.is_a_call:
+        raise InvalidInput("a search by `minimize` goes on only in its caller" if run.operator else NO_OPERATOR)
+    updates.key_of(run)
+    if _note_of(run).exists():
+        say(CUT_SHORT)
+    else:
+        with target.connect(run_file, USUAL_WAIT_S) as client:
+            require_the_run(run, client)
+            status, members = client.status(member=True), client.ring(member=True).members
+            run = updates.sharing(run, sorted({each for use in Uptake(client).uses.values() for each in use.folders}))
+            search = load_search(file) if file else run
+            new = _next_run(run, client, status, search, run.stop, file, top)
+        places = {each.id: each.http or "" for each in members if not each.retired}
+        note = _Unfinished(_settings_in(status), places, [each.id for each in members if not each.up])
+        write_private(_note_of(replace(new, folder=run.folder)), msgspec.json.encode(note), overwrite=True)
+        succession.announce(run, new)
+        snapshot.remove_draft(new)
+        run = succession.latest(run)
+    note = msgspec.json.decode(_note_of(run).read_bytes(), type=_Unfinished)
+    if not (arrived := _await_the_peers(run, note, PATIENCE_S if target.wait is None else target.wait)):
+        raise Unsure(
+            "the new run is stored, but no peer has gone over to it. See what their launchers say. If none shares "
+            f"{Path(run.folder, STORE)}, copy that beside the run file of one. Then repeat this command"
+        )
+    with Client(run, list(arrived.values()), patience_s=PATIENCE_S) as client:
+        client.folder = Path(run.folder)
+        if client.status().state == "waiting":
+            client.start(len(arrived))
+        client.status(member=True)
+        if note.settings:
+            client.configure(note.settings)
+        _note_of(run).unlink()
+        say(f"The ring goes on as run {run.run_id}. {health(client.status()).headline}")
+    if missing := sorted(note.addresses.keys() - arrived.keys()):
+        raise Unsure(f"of the old run, {words.named(missing)} did not come yet. Each follows once its launcher can")
+
+
+def _note_of(run: Run) -> Path:
+    return Path(run.folder, STORE, f"unfinished-{run.run_id}.json")
+
+
+def _await_the_peers(run: Run, note: _Unfinished, patience_s: float) -> dict[int, str]:
+    """The addresses at which the new run answers, by the old ids."""
+
+    def answers(peer: int) -> bool:
+        with suppress(EvoringError), Client(run, note.addresses[peer], timeout_s=ANSWER_S) as client:
+            return bool(client.this_peer())
+        return False
+
+    arrived, deadline = dict[int, str](), time.monotonic() + patience_s
+    with ThreadPoolExecutor(THREADS) as threads:
+        while note.addresses.keys() - {*arrived, *note.down} and time.monotonic() < deadline:
+            time.sleep(PAUSE_S)
+            asked = list(note.addresses.keys() - arrived.keys())
+            for peer in itertools.compress(asked, threads.map(answers, asked)):
+                arrived[peer], deadline = note.addresses[peer], time.monotonic() + STRAGGLERS_S
+    return arrived
+
+
+def rescore_fleet(folder: RingFolder, top: int | None, file: Path | None) -> None:
     with up.alone_in(folder):
         fleet = recall(folder)
         listed = read_hosts(Path(fleet.hosts_file))
         if fleet.rescoring == folder.load_run().run_id:
-            say("The last `update --rescore` was cut short, so this completes it.")
+            say(CUT_SHORT)
             failures = up.bring_up(folder, fleet, listed, up.PATIENCE_S)
         else:
+            fleet = replace(fleet, search_file=str(file.resolve(strict=True))) if file else fleet
             failures = up.bring_up(folder, fleet, listed, up.PATIENCE_S, _successor(folder, fleet, top))
         if len(failures) < len(listed):
             up.conclude(folder, None, listed)
@@ -40,32 +124,19 @@ def rescore(folder: RingFolder, top: int | None) -> None:
 
 
 def _successor(folder: RingFolder, fleet: Fleet, top: int | None) -> up.Successor:
-    written = folder.load_run()
-    with Client(written, folder.contacts().http, patience_s=up.ANSWER_S) as client:
-        status = client.status(member=True)
-        if any(each.kind in ("importing", "not_imported") for each in status.obstacles):
-            raise Conflict("the run is still importing an earlier one; wait until `evoring status` no longer says so")
-        best = client.top(top).candidates if top else []
-    old, file = configured(written, status.settings), Path(fleet.search_file)
-    old = replace(old, folder=written.folder)
-    search = up.ignoring(load_search(file), fleet, folder) if file.is_file() else written
-    last_rules = (resume.told(folder) or written).stop  # of the search file
-    file_rules = last_rules if search is written else search.stop
-    rules = status.stop if file_rules == last_rules else file_rules
-    run = forked(old, replace(search, stop=rules), None, None, file if file.is_file() else None, rescore=True)
-    run = replace(run, secret=old.secret, api_token=old.api_token, certificate=old.certificate, run_id=_id_after(old))
-    if top and len(best) == top:
-        run = replace(run, fork=replace(run.fork, drop_below=best[-1].fitness * old.problem.sign))
-    say(_cost(status, old, top if run.fork.drop_below is not None else None))
+    old, file = folder.load_run(), Path(fleet.search_file) if os.path.isfile(fleet.search_file) else None
+    with Client(old, folder.contacts().http, patience_s=up.ANSWER_S) as client:
+        status, last_rules = client.status(member=True), (resume.told(folder) or old).stop
+        search = up.ignoring(load_search(file), fleet, folder) if file else replace(old, stop=last_rules)
+        run = _next_run(old, client, status, search, last_rules, file, top)
     snapshot.store(run, folder.path)
     (draft := folder.path / "next-run.toml").unlink(missing_ok=True)
     write_run(run, draft)
     snapshot.remove_draft(run)
 
     def commit() -> None:
-        settings = {name: each for name, each in status.settings.items() if not name.startswith("fork.")}
-        remember(folder, replace(recall(folder), rescoring=run.run_id, settings=settings, importer=""))
-        resume.remember(folder, file_rules)
+        remember(folder, replace(recall(folder), rescoring=run.run_id, settings=_settings_in(status), importer=""))
+        resume.remember(folder, search.stop)
         (kept := folder.path / f"run-{old.run_id}.toml").unlink(missing_ok=True)
         os.link(folder.run_file, kept)
         folder.contacts_file.unlink(missing_ok=True)  # a host that is out of reach may still answer for the old run
@@ -73,6 +144,27 @@ def _successor(folder: RingFolder, fleet: Fleet, top: int | None) -> up.Successo
         sync_name(folder.run_file)
 
     return up.Successor(load_run(draft), commit)
+
+
+def _next_run(
+    written: Run, ring: Client, status: Status, search: Search, rules: StopRules, file: Path | None, top: int | None
+) -> Run:
+    """It says the cost. The ring's stop rules stay, unless the search's are no longer these `rules`."""
+    if any(each.kind in ("importing", "not_imported") for each in status.obstacles):
+        raise Conflict("the run is still importing an earlier one; wait until `evoring status` no longer says so")
+    best = ring.top(top).candidates if top else []
+    old = replace(configured(written, status.settings), folder=written.folder)
+    search = replace(search, stop=status.stop) if search.stop == rules else search
+    run = forked(old, search, old.peers or None, None, file, rescore=True)
+    run = replace(run, secret=old.secret, api_token=old.api_token, certificate=old.certificate, run_id=_id_after(old))
+    if top and len(best) == top:
+        run = replace(run, fork=replace(run.fork, drop_below=best[-1].fitness * old.problem.sign))
+    say(_cost(status, old, top if run.fork.drop_below is not None else None))
+    return run
+
+
+def _settings_in(status: Status) -> dict[str, Any]:
+    return {name: each for name, each in status.settings.items() if not name.startswith("fork.")}
 
 
 def _id_after(old: Run) -> str:

@@ -20,14 +20,14 @@ from evoring.evaluate.checks.memory import recall
 from evoring.evaluate.checks.state import DIFFERS, Passes, Standing
 from evoring.evaluate.watch.working_folder import HELD
 from evoring.host.footprint import describe, fitted
-from evoring.launch import resume
+from evoring.launch import resume, succession
 from evoring.launch.addresses import address
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import CLOSED, Listening
 from evoring.launch.local import LocalRing, Moved
 from evoring.launch.share import local_peers, room_for
-from evoring.launch.supervisor import Plan, Supervisor
+from evoring.launch.supervisor import Plan, Rescored, Supervisor
 from evoring.model.causes import almost_all_failed
 from evoring.model.errors import EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.files import load_run_as_written, settings_in, write_run
@@ -100,6 +100,7 @@ def run(
     search = fork.search_in(search_file, old, folder)
     if folder.launched.exists():  # its other peers would be started a second time
         raise InvalidInput(f"{dir} belongs to `evoring launch`, whose ring may span machines; resume it with that")
+    succession.advance(folder, warn, waits=False)
     resuming = folder.run_file.exists()
     if resuming:
         the_run = _resume(folder, search, search_file, peers, evaluators)
@@ -108,12 +109,17 @@ def run(
         the_run = _create(folder, forked or search, search_file, peers, evaluators)
     if search and search.problem.isolated is None:  # `init` or an earlier file has chosen, or nobody
         search = replace(search, problem=replace(search.problem, isolated=the_run.problem.isolated))
-    remember(the_run, old, folder)
+    remember(the_run, None if the_run.rescorings else old, folder)
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers or [0]):
         if search and resume.apply_edits(folder, the_run, search) and folder.any_running():
             warn(resume.STILL_RUNNING)
-        _run(listening.applied_to(plan), the_run, search, resuming, keep_serving, listening)
+        while True:
+            with suppress(Rescored):
+                return _run(listening.applied_to(plan), the_run, search, resuming, keep_serving, listening)
+            succession.advance(folder, warn, waits=True)
+            the_run, search, resuming = folder.load_run(), None, True
+            plan = _plan(folder, the_run, evaluators)
 
 
 def _run(
@@ -209,7 +215,7 @@ def _see_through(
     supervisor = Supervisor(plan, warn, say)
     ring, was_refused = LocalRing(plan.folder, the_run, supervisor, warn, listening), _is_any_refused(plan.folder)
     try:
-        with supervisor.running():
+        with supervisor.running(), succession.watching(plan.folder, supervisor, warn):
             with Board() as board:
                 progress = _Progress(board, supervisor, listening.is_open)
                 try:

@@ -3,6 +3,7 @@
 A command takes `run_file: RunFile = None, /, *, target: Target = ANY` and calls `target.connect(run_file)`.
 """
 
+import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -16,11 +17,12 @@ from evoring.cli.words import UNSURE
 from evoring.client import Client, Tries
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput, NotRepeated, Unsure
-from evoring.model.files import load_run
+from evoring.model.files import STORE, load_run
 from evoring.model.search import Run
 from evoring.results.backup.mark import IS_NO_RING, is_backup
 from evoring.results.ending import has_exited
 from evoring.system.terminal import warn
+from evoring.web.project import word_name
 
 if TYPE_CHECKING:
     from evoring.results.finished import FinishedRing
@@ -49,7 +51,12 @@ class Target:
 
     def load_run(self, run_file: str | None) -> Run:
         if run_file:
-            return load_run(Path(run_file))
+            run = load_run(Path(run_file))
+            if (self.at or run.contacts.http) and os.path.exists(Path(run.folder, STORE, word_name(run.run_id))):
+                from evoring.launch.succession import latest  # slow to import
+
+                return latest(run)
+            return run
         if backup := self.backup:
             from evoring.results.backup.folder import Backup  # slow to import
 

@@ -8,7 +8,7 @@ from typing import Annotated
 from cyclopts import Parameter, validators
 
 from evoring.cli.export import collect
-from evoring.cli.rescore import rescore as rescore_fleet
+from evoring.cli.rescore import NO_OPERATOR, rescore_fleet, rescore_ring
 from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.cli.up import send_the_update
 from evoring.evaluate.project import updates
@@ -18,7 +18,7 @@ from evoring.evaluate.project.ignores import with_later_ignores
 from evoring.evaluate.project.packages import requirements_of, with_packages
 from evoring.evaluate.project.snapshot import STORE, with_snapshot
 from evoring.evaluate.project.workspace import products_of
-from evoring.launch.uptake import Uptake
+from evoring.launch.uptake import Uptake, require_the_run
 from evoring.model.candidate import Candidate
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.search import Run
@@ -35,6 +35,7 @@ def update(
     same_fitness: bool = False,
     rescore: bool = False,
     top: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
+    search: Path | None = None,
     target: Target = ANY,
 ) -> None:
     """Take a new snapshot of the project, check that it gives the run's best results their scores, and sign it.
@@ -46,32 +47,29 @@ def update(
     same_fitness
         Your word that the edit changes no score, where the command cannot prove that.
     rescore
-        For an edit that changes the fitness, in a ring of `evoring up`: score the results again, and go on from them.
+        For an edit that changes the fitness: score the results again, and go on from them.
     top
         With --rescore: keep only about so many of the best results.
+    search
+        With --rescore: the search file, if that has changed. A fleet remembers it.
     """
-    if (top and not rescore) or (rescore and same_fitness):
-        raise InvalidInput("give --same-fitness, or --rescore with or without --top")
+    if ((top or search) and not rescore) or (rescore and same_fitness):
+        raise InvalidInput("give --same-fitness, or --rescore with or without --top and --search")
     if rescore:
-        if not (fleet := target.fleet()):
-            raise InvalidInput(
-                "--rescore needs the --dir of `evoring up`; any other ring takes `evoring fork --rescore`"
-            )
-        rescore_fleet(fleet, top)
-        return
+        fleet = target.fleet()
+        return rescore_fleet(fleet, top, search) if fleet else rescore_ring(run_file, target, top, search)
     try:
         _update(run_file, same_fitness, target)
     except InvalidInput as error:
-        advice = "\nIn a fleet, `evoring update --rescore` makes such a fork" * bool(
-            target.fleet() and "fork" in str(error)
-        )
+        advice = "\n`evoring update --rescore` makes such a fork in place" * ("fork" in str(error))
+        advice *= str(error) != NO_OPERATOR
         raise InvalidInput(f"{error}{advice}") from None
 
 
 def _update(run_file: RunFile, same_fitness: bool, target: Target) -> None:
     run = target.load_run(run_file)
     if not run.operator:
-        raise InvalidInput("this run has no operator's key, so its snapshot cannot change; `evoring fork` the run")
+        raise InvalidInput(NO_OPERATOR)
     ring = _ring(run_file, target)
     uses = list(ring.uses.values()) if ring else []
     run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))
@@ -101,6 +99,7 @@ def _ring(run_file: str | None, target: Target) -> Uptake | None:
     """None if the peers of the given folder are stopped, and no others answer."""
     try:
         with target.connect(run_file, 0.0 if target.stopped_folder() else USUAL_WAIT_S) as client:
+            require_the_run(client.run, client)
             return Uptake(client)
     except EvoringError:
         if target.stopped_folder():

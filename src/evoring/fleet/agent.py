@@ -3,7 +3,7 @@
     builds/NAME/   a virtual environment with evoring and the run's packages; `build` links to the one that last ran
     project/       invitation.toml, the snapshot, and the declared inputs
     backup/        what the run imports, on one host
-    ring/          the launcher's folder; ring-ID/ is that of an earlier run, which `update --rescore` has replaced
+    ring/          the launcher's folder
     launcher.json  its process id, and a digest of all that it was started with; launcher.lock is held while it lives
     launcher.log   what it has printed
 
@@ -32,12 +32,12 @@ from evoring.launch import handovers
 from evoring.launch.fetching import require_what_is_not_sent
 from evoring.launch.folder import RingFolder
 from evoring.launch.slot import Slot
+from evoring.launch.succession import fork_in_place
 from evoring.launch.unsaved import unsaved
 from evoring.model.errors import EvoringError, InvalidInput
-from evoring.model.files import load_run, write_private
+from evoring.model.files import load_run, load_run_as_written, write_private
 from evoring.model.search import Run
-from evoring.model.syncing import sync_name
-from evoring.results.fork.folders import data_folders, require_rest
+from evoring.results.fork.folders import require_rest
 
 INVITATION = Path("project/invitation.toml")
 RECORD, LOCK, LOG = map(Path, ("launcher.json", "launcher.lock", "launcher.log"))
@@ -107,11 +107,9 @@ class Agent:
         """Unless a launcher runs. A new one takes over the peers that a killed one has left."""
         if _is_launcher_alive():
             return
-        if held := self._other_run(run := load_run(INVITATION)):
+        if self._other_run(run := load_run_as_written(INVITATION)):
             require_rest(self._ring.path)
-            sync_name(self._ring.path.rename(f"ring-{held.run_id}"))
-        if run.rescorings and data_folders(old := Path(f"ring-{run.fork.run_id}").absolute()):
-            options = [*options, f"--from={old}"]
+            fork_in_place(self._ring, run)
         if all(
             id_in(data) is None for data in self._ring.all_data()
         ):  # it has met no ring, so the invitation knows best

@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -47,6 +48,7 @@ from evoring.host.variables import same_variables
 from evoring.migrate.database import rescue
 from evoring.migrate.documents import advice_for_a_subclass_of_pitch
 from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.files import STORE
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
 from evoring.peer.lifecycle import EVALUATING_SHARE
@@ -56,7 +58,7 @@ from evoring.peer.ports import Ports
 from evoring.system.background import watch_threads
 from evoring.system.bundles.format import BUNDLES
 from evoring.web import late
-from evoring.web.project import InUse
+from evoring.web.project import InUse, word_name
 from evoring.web.scrapes import Scrapes
 
 HTTP_DELAY_S = 0.25
@@ -175,6 +177,8 @@ class Lifetime:
 
     def _on_signal(self, number: int) -> None:
         self._is_hurried |= number == signal.SIGINT
+        if number == signal.SIGINT and os.path.exists(Path(self._run.folder, STORE, word_name(self._run.run_id))):
+            self._options = dataclasses.replace(self._options, leave_within_s=0.0)  # the next run imports its folder
         self._told_to_exit.set()
 
     async def _open_evaluators(

@@ -70,11 +70,25 @@ def fetch_project(run: Run, addresses: Sequence[str], only_news: bool = False) -
             store(updates.latest(run))
 
 
+def fetch_word(run: Run, address: str, timeout_s: float) -> bytes:
+    """That on the run's successor, unchecked. Empty if that peer has none, or does not answer."""
+    with suppress(EvoringError), _Member(run, address, timeout_s=timeout_s) as member:
+        return b"".join(member.parts("", run.run_id))
+    return b""
+
+
 class _Member(Client):
     def download(self, of: str, name: str, path: Path) -> Path:
         with path.open("wb") as file:
-            while file.tell() <= snapshot.MOST_BYTES:
-                wanted = msgspec.json.encode(Wanted(key_of(self.run), of, name, file.tell()))
-                if file.write(self._call(Request("POST", "/v1/project", wanted))) < PART_BYTES:
-                    return path
+            file.writelines(self.parts(of, name))
+        return path
+
+    def parts(self, of: str, name: str) -> Iterator[bytes]:
+        offset = 0
+        while offset <= snapshot.MOST_BYTES:
+            wanted = msgspec.json.encode(Wanted(key_of(self.run), of, name, offset))
+            yield (part := self._call(Request("POST", "/v1/project", wanted)))
+            if len(part) < PART_BYTES:
+                return
+            offset += len(part)
         raise Unsure(f"{self.address} sends more than a snapshot can hold")

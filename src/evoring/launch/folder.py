@@ -6,6 +6,7 @@
     fleet.json           this is the folder of `evoring up`, whose peers are all on other machines
     finished             touched by each launcher that exits after the finish, so that the others look at the disks
     from                 for a fork: the old run's folder
+    ring-ID/             the folders of an earlier run, which `update --rescore` has replaced; see succession.py
     contacts.json        where members on other machines were last seen; it is there once any may have joined
     shipped.toml         for `minimize`: the run as those machines get it, whose snapshot holds the function
     gathered/            a backup of the whole ring, taken at its finish; gathered.ok goes if it goes on elsewhere
@@ -47,6 +48,7 @@ from evoring.model.files import load_run, write_private
 from evoring.model.search import Contacts, Run
 
 FORMAT = 1
+REMEMBERED = "from"
 
 PeerName = int | str
 _NAME = r"(m?[0-9]+|m[0-9]+-[0-9]+)"
@@ -94,6 +96,10 @@ class RingFolder:
     @property
     def finished(self) -> Path:
         return self.path / "finished"
+
+    @property
+    def origin(self) -> Path:
+        return self.path / REMEMBERED
 
     @property
     def shipped(self) -> Path:

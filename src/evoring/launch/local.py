@@ -102,6 +102,8 @@ class LocalRing:
 
     def _start(self, client: Client) -> None:
         """Only once every peer waits is it certain that none of them remembers a start."""
+        if self._run.rescorings:
+            raise Unsure("`evoring update --rescore` has yet to start the new run; repeat it if it has ended")
         if self._folder.contacts().peers:
             raise Unsure("the members on other machines have yet to answer")
         if not self._everyone(lambda peer: peer.status().state == "waiting", []):

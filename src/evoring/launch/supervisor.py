@@ -35,6 +35,10 @@ ADDRESSES_AN_ARGUMENT = 1000  # Linux allows an argument 128 KiB
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
+class Rescored(EvoringError):
+    """The peers have stopped, so that the next run can take their place."""
+
+
 @dataclass(frozen=True)
 class Plan:
     folder: RingFolder
@@ -63,6 +67,7 @@ class Supervisor:
         self._plan, self._report, self._say = plan, report, say
         self._leaving, self._looked_at = Event(), time.monotonic()
         self._stop_signal = signal.SIGTERM
+        self._gives_way = self._is_interrupted = False
         self._slots = []
         for at, peer in enumerate(plan.peers):
             ports = (plan.port and plan.port + at, plan.http_port and plan.http_port + at)
@@ -90,6 +95,11 @@ class Supervisor:
             and (id := id_in(slot.data)) is not None
         }
 
+    def give_way(self) -> None:
+        """From any thread. The supervisor falls idle, and `running` then raises Rescored. No peer leaves the ring."""
+        self._gives_way, self._stop_signal = True, signal.SIGINT
+        self._leaving.set()
+
     @contextmanager
     def running(self) -> Iterator[None]:
         """Look after the peers during the block, in which SIGINT and SIGTERM raise KeyboardInterrupt.
@@ -100,27 +110,43 @@ class Supervisor:
         """
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # up to three for each peer
-        for number in STOP_SIGNALS:
-            signal.signal(number, self._interrupt_once)
+        handlers = {number: signal.signal(number, self._interrupt_once) for number in STOP_SIGNALS}
         try:
             with self._watching():
-                yield
+                try:
+                    yield
+                except EvoringError:
+                    if not self._gives_way:
+                        raise
+                if self._gives_way:
+                    folder = self._plan.folder.path
+                    raise Rescored(f"the run has been rescored, and `evoring run --dir {folder}` goes on with that")
         except KeyboardInterrupt:
             self._stop_peers()
             raise
-        except EvoringError:
+        except EvoringError as error:
             try:
                 self._stop_peers()
             except Unsure as failure:
                 self._report(str(failure))
+            if isinstance(error, Rescored):
+                for number, handler in handlers.items():
+                    signal.signal(number, handler)
+                if self._is_interrupted:
+                    raise KeyboardInterrupt from None
             raise
         self._stop_peers()
 
     def _interrupt_once(self, number: int, _frame: object) -> None:
         """The peers get the same signal: after SIGINT they wait only for evaluations to save."""
-        _ignore_stop_signals()
+        self._defer_stop_signals()
         self._stop_signal = signal.Signals(number)
         raise KeyboardInterrupt
+
+    def _defer_stop_signals(self) -> None:
+        """A second Ctrl-C must not cut the stopping short. A peer that is just starting would inherit SIG_IGN."""
+        for number in STOP_SIGNALS:
+            signal.signal(number, lambda *_: setattr(self, "_is_interrupted", True))
 
     @contextmanager
     def _watching(self) -> Iterator[None]:
@@ -130,7 +156,7 @@ class Supervisor:
             try:
                 yield
             finally:
-                _ignore_stop_signals()
+                self._defer_stop_signals()
                 self._leaving.set()
                 watch.result()
 
@@ -300,9 +326,3 @@ def refusal_of(refusals: dict[PeerName, str]) -> EvoringError:
     messages = {message: [peer for peer in refusals if refusals[peer] == message] for message in refusals.values()}
     parts = (f"{', '.join(f'peer {peer}' for peer in peers)}: {message}" for message, peers in messages.items())
     return EvoringError("; ".join(parts))
-
-
-def _ignore_stop_signals() -> None:
-    """A second Ctrl-C must not cut the stopping short. SIG_IGN would be inherited by a peer that is just starting."""
-    for number in STOP_SIGNALS:
-        signal.signal(number, lambda *_: None)

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import quote
 
 import msgspec
 
@@ -23,7 +24,7 @@ PART_BYTES = 1024 * 1024  # a shorter part is a file's last
 class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     key: str
     snapshot: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{16})?\Z")] = ""  # empty: the latest signed update
-    name: str = ""
+    name: str = ""  # without a snapshot: the id of a run, for the word that names its successor
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 0
 
 
@@ -57,6 +58,10 @@ class InUse(msgspec.Struct):
     takes_turns: bool = False  # its evaluations run one at a time
 
 
+def word_name(run_id: str) -> str:
+    return f"successor-{quote(run_id, safe='', errors='replace')}"
+
+
 def key_of(run: Run) -> str:
     return proof(run.secret.encode(), "project")
 
@@ -66,7 +71,8 @@ def read_part(run: Run, wanted: Wanted, require_sendable: Callable[[list[str]], 
         raise InvalidInput("only the holder of an invitation may fetch the project")
     if wanted.snapshot and stays_inside(wanted.name):
         require_sendable([wanted.name])
-    name = f"{wanted.snapshot}/files/{wanted.name}" if wanted.snapshot else f"update-{run.run_id}.json"
+    signed = word_name(wanted.name) if wanted.name else f"update-{run.run_id}.json"
+    name = f"{wanted.snapshot}/files/{wanted.name}" if wanted.snapshot else signed
     for folder in filter(None, (run.folder, *run.copied_from)) if stays_inside(name) else ():
         with suppress(OSError, UnicodeError), Path(folder, STORE, name).open("rb") as file:
             return os.pread(file.fileno(), PART_BYTES, wanted.offset)

@@ -52,6 +52,23 @@ def operator_key() -> Ed25519PrivateKey:
         raise InvalidInput(f"cannot use the operator's key in {key_file()}: {error}") from None
 
 
+def key_of(run: Run) -> Ed25519PrivateKey:
+    if (key := operator_key()).public_key().public_bytes_raw().hex() != run.operator:
+        raise InvalidInput(f"{key_file()} is not the key with which the run was made; copy that file from there")
+    return key
+
+
+def is_signed(run: Run, signature: bytes, text: bytes) -> bool:
+    with suppress(ValueError, InvalidSignature):
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(run.operator)).verify(signature, text)
+        return True
+    return False
+
+
+def stores_of(run: Run) -> list[str]:
+    return list(dict.fromkeys((run.folder, *(each for each in run.copied_from if _holds_snapshots(run, each)))))
+
+
 def sharing(run: Run, folders: Iterable[str]) -> Run:
     """Adds to the places for updates those of the peers' folders in which this machine sees the run's snapshots."""
     return replace(run, copied_from=(*run.copied_from, *(each for each in folders if _holds_snapshots(run, each))))
@@ -62,24 +79,23 @@ def publish(run: Run, updated: Run, above: int = 0) -> None:
 
     The serial follows the clock, so that it also exceeds those of updates which lie only in folders out of sight.
     """
-    if (key := operator_key()).public_key().public_bytes_raw().hex() != run.operator:
-        raise InvalidInput(f"{key_file()} is not the key with which the run was made; copy that file from there")
+    key = key_of(run)
     update = Update(run.run_id, max(_latest(run).serial, above, time.time_ns() // 1_000_000) + 1, updated.project)
     if added := {name: each for name, each in updated.reference.packages.items() if name not in run.reference.packages}:
         pins = {name: each for name, each in updated.reference.requirements.items() if name in added}
         update = replace(update, packages=added, requirements=pins)
     update = replace(update, signature=key.sign(update.signed_part))
-    for folder in dict.fromkeys((run.folder, *(each for each in run.copied_from if _holds_snapshots(run, each)))):
+    for folder in stores_of(run):
         try:
             remember_the_project(updated, snapshot.store(updated, Path(folder)))
             _write(run, update, folder)
-            _give_to_the_owner(Path(folder, snapshot.STORE))
+            give_to_the_owner(Path(folder, snapshot.STORE))
         except OSError as error:
             if folder == run.folder:  # the peers of any other will be found to lack it
                 raise InvalidInput(f"cannot store the snapshot in {run.folder}: {error.strerror}") from None
 
 
-def _give_to_the_owner(store: Path) -> None:
+def give_to_the_owner(store: Path) -> None:
     """The peers of a service run as the user who owns its project, and could not read root's private files."""
     if os.geteuid() == 0 and (owner := store.stat()).st_uid != 0:
         for _, folders, files, parent in os.fwalk(store):
@@ -137,10 +153,7 @@ def accept(run: Run, offered: bytes, store: Callable[[Run], object]) -> None:
 def _verified(run: Run, encoded: bytes) -> Update | None:
     """None if it is not the operator's, or not for this run. Raises DecodeError or ValueError if it is damaged."""
     update = msgspec.json.decode(encoded, type=Update)
-    with suppress(ValueError, InvalidSignature):
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(run.operator)).verify(update.signature, update.signed_part)
-        return update if update.run_id == run.run_id else None
-    return None
+    return update if is_signed(run, update.signature, update.signed_part) and update.run_id == run.run_id else None
 
 
 def with_packages(run: Run, packages: dict[str, str], requirements: dict[str, str]) -> Run:

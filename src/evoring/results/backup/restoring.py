@@ -16,7 +16,7 @@ from evoring.evaluate.project.snapshot import STORE, store
 from evoring.host.beside import OF_A_CALL
 from evoring.host.folder import FUNCTION, GIVEN
 from evoring.launch.creation import create_run
-from evoring.launch.folder import RingFolder
+from evoring.launch.folder import REMEMBERED, RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private, write_run
 from evoring.model.history import catalogue, order_of
@@ -26,7 +26,6 @@ from evoring.results.backup.folder import TAKE_WHAT_IS_LEFT, Backup, locked
 from evoring.results.backup.mark import RESTORED, is_backup
 from evoring.results.backup.writer import writing
 from evoring.results.fork import given
-from evoring.results.fork.folders import REMEMBERED
 from evoring.results.history import history_of
 from evoring.results.seal.seal import Seal
 

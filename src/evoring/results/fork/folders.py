@@ -16,8 +16,6 @@ from evoring.model.files import write_private
 from evoring.model.search import Fork, Run
 from evoring.results.backup.mark import is_backup
 
-REMEMBERED = "from"
-
 
 def data_folders(old: Path | None) -> list[Path]:
     folders = [] if old is None else [old] if run_in(old) else RingFolder(old).all_data()
@@ -133,12 +131,12 @@ def remember(run: Run, old: Path | None, folder: RingFolder) -> None:
     if old is not None and old.absolute() != remembered(RingFolder(folder.path.absolute())):
         check(run, old, folder.path)
         folder.create()
-        write_private(folder.path / REMEMBERED, os.fsencode(old.absolute()), overwrite=True)
+        write_private(folder.origin, os.fsencode(old.absolute()), overwrite=True)
 
 
 def remembered(folder: RingFolder) -> Path | None:
     with suppress(FileNotFoundError, NotADirectoryError):
-        return folder.path / os.fsdecode((folder.path / REMEMBERED).read_bytes())
+        return folder.path / os.fsdecode(folder.origin.read_bytes())
     return None
 
 
