@@ -34,3 +34,7 @@ A paused process also takes connections and answers no datagram. So the warning 
 The first draft asked again when no datagram had come from another machine. That put a line on the path of every datagram, and missed UDP that is blocked only on the way out.
 
 **Not done.** Such a machine still cannot take part, as that needs relays. The ring does not show it in `status`, since it never became a member. A member whose TCP port is closed later is named by `status`, as before, and not by this.
+
+## A warning that only a ring of two gave
+
+A member asked to be dialled back again once every row of another machine said "down". But a peer declares another down only on a third one's testimony, and one whose UDP is blocked gets none. So in a ring of five it was never told, while the test, with two members, passed. It now goes by the members that it reaches.

@@ -12,8 +12,9 @@ UNDIALLED, NO_UDP = "other machines cannot dial this one at", "UDP is blocked"
 
 
 @pytest.fixture
-def first(tmp_path, launch, there):
-    options = "--peers", 1, "--listen", f"{HERE}:7000", "--invitation", tmp_path / "invitation.toml"
+def first(tmp_path, launch, there, request):
+    peers = getattr(request, "param", 1)
+    options = "--peers", peers, "--listen", f"{HERE}:7000", "--invitation", tmp_path / "invitation.toml"
     launcher = launch("run", write_search(tmp_path / "project"), *options, dir=tmp_path / "first")
     until((tmp_path / "invitation.toml").exists, "the invitation")
     return launcher
@@ -50,6 +51,7 @@ def test_a_newcomer_is_told_what_its_firewall_blocks(first, there, tmp_path, rul
     assert second.output.count(told) == 1 and untold not in second.output
 
 
+@pytest.mark.parametrize("first", [1, 2], indirect=True)
 def test_a_member_is_told_when_udp_stops_passing(first, there, tmp_path):
     second = joiner(there, tmp_path)
     until(lambda: second.events("m0", "started"), "the join")

@@ -257,7 +257,7 @@ class Lifetime:
                 check.refused(),
                 self._heed_the_fence(),
                 self._heed_late_refusals(network.handshake),
-                network.reach.watch(lambda: peer.node.ctx.members.rows.values(), self._log),
+                network.reach.watch(lambda: peer.node.ctx.members, self._log),
                 self._linger_after_finish(peer, network.handshake),
                 self._share_word_of_the_finish(peer),
                 detain_until_gathered(peer, mark) if (mark := self._options.gathered) else _forever(),

@@ -8,7 +8,7 @@ members on other machines seem to be down. Nothing but a warning depends on the 
 import asyncio
 import itertools
 import random
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -18,7 +18,7 @@ from evoring.host.network.connections import connect
 from evoring.host.network.envelope import Envelopes, Kind, Replayed, derive
 from evoring.host.network.resolver import Resolver, Target
 from evoring.host.network.sockets import Endpoint
-from evoring.peer.membership.members import MemberState
+from evoring.peer.membership.members import Members
 from evoring.peer.ports import EventLog
 from evoring.system.background import spawn
 
@@ -61,13 +61,14 @@ class Reach:
         for each in self._dials.values():
             each.cancel()
 
-    async def watch(self, members: Callable[[], Collection[MemberState]], log: EventLog) -> None:
+    async def watch(self, members: Callable[[], Members], log: EventLog) -> None:
         """A fault is told once it has shown in two rounds in a row."""
         is_proven, last, told = False, "", ""
         while True:
             await asyncio.sleep(ROUND_S / 2)
-            is_proven &= any(each.up and self._is_elsewhere(each.address) for each in members())
-            while not is_proven and (asked := self._some_of([each.address for each in members()])):
+            rows = members().rows  # with nobody to confirm it, a peer declares no other down
+            is_proven &= any(self._is_elsewhere(rows[each].address) for each in members().alive())
+            while not is_proven and (asked := self._some_of([each.address for each in members().rows.values()])):
                 fault = await self._fault(asked)
                 if fault and last and told != (told := fault.partition(". ")[0]):
                     log("unreachable", message=fault)
