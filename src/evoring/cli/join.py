@@ -13,7 +13,7 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from evoring.cli.exiting import USUAL_EXIT, Exiting
-from evoring.cli.launch import Launching, keep_running
+from evoring.cli.launch import Launching, keep_running, seeds_for_clients
 from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.client import Client
 from evoring.evaluate.project import updates
@@ -79,7 +79,7 @@ def join(
     """
     if invitation.is_file():
         _require_whole(invitation, needs_contacts=not (at or given.join or RingFolder(given.dir).all_data()))
-    named = Contacts(http=(*(Endpoint.parse(each).address for each in at), *given.seeds_for_clients()))
+    named = Contacts(http=(*(Endpoint.parse(each).address for each in at), *seeds_for_clients(given)))
     follower = threading.Thread(target=_follow, args=[RingFolder(given.dir)], daemon=True)
 
     def start_following(*peers: str) -> tuple[str, ...]:

@@ -97,10 +97,11 @@ class Launching:
     old: Old = None
     patience_s: Seconds | None = None
 
-    def seeds_for_clients(self) -> list[str]:
-        """A member of --join is taken to have its two ports as far apart as ours."""
-        offset = self.http_port - self.port
-        return [each._replace(port=each.port + offset).address for each in map(Endpoint.parse, self.join) if offset]
+
+def seeds_for_clients(given: Launching | Plan) -> list[str]:
+    """A member of --join is taken to have its two ports as far apart as ours."""
+    offset = given.http_port - given.port
+    return [each._replace(port=each.port + offset).address for each in map(Endpoint.parse, given.join) if offset]
 
 
 def launch(run_file: Path, /, *, given: Launching, exiting: Exiting = USUAL_EXIT) -> None:
@@ -156,7 +157,7 @@ def keep_running(
 
     while True:
         with suppress(Rescored), ExitStack() as held:
-            return _supervise(*_retrying(prepare, held, given.patience_s or 0.0), exiting, given)
+            return _supervise(*_retrying(prepare, held, given.patience_s or 0.0), exiting)
         with suppress(KeyboardInterrupt):
             succession.advance(RingFolder(given.dir), warn, waits=True)
             patience_s = math.inf  # a machine that has yet to follow turns the new peers away
@@ -265,10 +266,13 @@ def _is_rescored(run: Run, held: Run) -> bool:
     return held.rescorings != run.rescorings and (held.secret, held.api_token) == (run.secret, run.api_token)
 
 
-def _supervise(run: Run, plan: Plan, exiting: Exiting, given: Launching) -> None:
+def _supervise(run: Run, plan: Plan, exiting: Exiting) -> None:
     supervisor, missed_the_finish = Supervisor(plan, warn, say), False
     ending, silence = Ending(run, plan.folder, plan.peers, exiting.linger_s), Silence(plan.folder, warn)
-    watching = succession.watching(plan.folder, supervisor, warn, given.seeds_for_clients)
+    seeds: list[str] = []
+    with suppress(InvalidInput):  # the peers say what is wrong with a --join
+        seeds = seeds_for_clients(plan)
+    watching = succession.watching(plan.folder, supervisor, warn, seeds)
     with suppress(KeyboardInterrupt), supervisor.running(), watching:
         while not missed_the_finish and not supervisor.idle.wait(RETRY_S):
             missed_the_finish = exiting.exit_when_finished and ending.was_missed()

@@ -9,7 +9,7 @@ import os
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -108,7 +108,7 @@ def fork_in_place(folder: RingFolder, new: Run) -> None:
 
 @contextmanager
 def watching(
-    folder: RingFolder, supervisor: Supervisor, report: Callable[[str], None], seeds: Callable[[], list[str]] = list
+    folder: RingFolder, supervisor: Supervisor, report: Callable[[str], None], seeds: Sequence[str] = ()
 ) -> Iterator[None]:
     """Has the supervisor give way once this machine has the word, and all that the next run needs."""
 
@@ -117,7 +117,7 @@ def watching(
         while run.operator and not ended.wait(LOOK_S):
             try:
                 if not (looks := (looks + 1) % LOOKS_AN_ASKING):
-                    _ask(run, [*supervisor.loaded_addresses().values()], [*seeds(), *folder.contacts().http])
+                    _ask(run, [*supervisor.loaded_addresses().values()], [*seeds, *folder.contacts().http])
                 if word := _word_for(run):
                     require_what_is_not_sent(_keep(run, word))
                     supervisor.give_way()
