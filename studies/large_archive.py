@@ -135,7 +135,7 @@ def main(steps: list[Callable[[Ring, Path], None]]) -> None:
             while log.stat().st_size < ROW.size * LEADERS:
                 time.sleep(0.5)
             print(f"Full after {time.time() - began:.0f} s", flush=True)
-            time.sleep(4)
+            print(f"In the next 16 s, {reads(ring.client, 16)} ms, with {memory_mb(ring)} MB", flush=True)
             print(f"In the calm, {reads(ring.client, 8)} ms", flush=True)
             for step in steps:
                 step(ring, log)
