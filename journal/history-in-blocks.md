@@ -59,3 +59,17 @@ New segments go to a holder two at a time, so that each is finished before it is
 
 At 100,000 such rows a second, 200 MB last 21 s. The oldest segments go, the peer says so once, and `evoring history` counts the rows that went.
 A sample of the old rows was not kept instead: it would look like a whole history, and mislead whoever counts in it.
+
+## Three weeks
+
+1.2 billion rows of the pitch problem are 149 GB, so 75 peers need 2 GB each, and as much for copies. The default of 200 MB kept two days of that.
+
+| Option | Verdict |
+|---|---|
+| Fill the disk up to a reserve | Rejected. A quick function on a laptop would write 36 GB an hour |
+| A share of the room that is free at the start | Rejected. Several peers on one disk would each take it, and a restart on a fuller disk would delete rows |
+| **300 MB for each evaluator, and no growth while under 10 GB are free** | Chosen. It does not shrink then, since whatever has filled the disk may go again |
+| Larger segments, to keep the files few | Not needed at 8 evaluators |
+
+Every look at the copies visits every file, so the default stops at 4,000 MB, or 4,000 files with the copies. Four real peers with 2,400 tiny files each took no more CPU than with two (5 to 13%), and the slowest `best` rose from 31 ms to 186.
+After one restarted, three of them took 35 to 42% for 10 s. Copying all 4,800 files took under 20 s. Files of full size were not tried, so the repair of a lost disk of 4 GB is unmeasured.

@@ -58,3 +58,15 @@ On cores that other work filled too, the starved peer once took 16 s to set its 
 
 With 48 peers on one slow core, the busiest were four times as late as the median, and up to 12 passed themselves over. Their work then fell on peers that had no time either, and the run never finished on three seeds of three.
 A peer whose own core is full now answers that nobody is slow beside it, and the asker then rests. No peer is passed over in that scenario, and two of the three runs finish, though late.
+
+## Checked again
+
+The same three cases on later code, at the same time on three busy cores, one run each. `tests/ring/test_slow_machine.py` keeps the second, without its timings.
+
+| The slow peer | The slowest healthy peer's rate | Exact lists | Slowest submit | Slowest in the first 10 s | Named after |
+|---|---|---|---|---|---|
+| 256 kbit/s each way | 98% | 158 of 158 | 3.9 s, with a median of 0.4 | 1.8 s | 4 s, as down |
+| 3% of a core | 102% | 161 of 161 | 0.7 s | 6.2 s | 8 s |
+| Syncs of 5 s | 100% | 160 of 160 | 0.6 s | 1.4 s | 8 s |
+
+The submit of 3.9 s was not traced.
