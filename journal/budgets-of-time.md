@@ -29,8 +29,35 @@ Without the model, a worker makes 96 children of differential evolution at once,
 
 An earlier three runs at `ad4ef260` gave 2,713 to 4,734 a second against 918 to 1,178, and no change in the time to the first evaluation.
 
-**The aim of 10,000 a second is missed.** The model keeps winning on a sphere until it has converged, which takes the first three of the ten seconds. Why the rest is no faster has not been traced on idle cores.
+**The aim of 10,000 a second is missed.** The model keeps winning on a sphere until it has converged, which takes the first three of the ten seconds.
 
-**The ridge got worse.** The likely cause is that a gain counts by the island's spread, so a population that collapses into the valley seems to gain much, while CMA-ES, which would follow the valley, gets stale samples. That is not confirmed. At that commit CMA-ES also got only 3% of a free function's children; it has had 20% since, and this table was not measured again. But the earlier three runs, before that share existed, ended at 2.1, 24 and 130. A budget of `evaluations` keeps the model on.
+**The ridge got worse.** We blamed the measure of gain, and then gave CMA-ES a fifth of the children in place of 3%. Neither was the cause.
 
 A first evaluation waits for three interpreters in turn: the caller's imports, the launcher and the peer. The caller's last import now overlaps the launcher's start. Only a peer that starts beside the launcher would gain much more.
+
+## Whole generations
+
+A trace showed that the ridge is solved by CMA-ES alone, at a pace that depends only on its generations: about 25 a second, of 16 points each. Its samples waited in the islands' queue, came back up to four generations late, and were dropped.
+With `method="es"` it had ten times the samples and still stalled at 3.8. If evaluations are free, the cost is the round trip through the peer, so a generation should be large, and drawn at once.
+
+| Each row adds to the last; 4 busy cores, one or two runs | The ridge |
+|---|---|
+| As it was | 18 to 48 after 8 s |
+| A generation of 32 is drawn at once, and only so many children are under way | 0.1 |
+| Orders of at least 3 ms, where most had been of one child | 0.003 |
+| Generations of 64 | 0.0002 |
+| `cmaes` is loaded without scipy, which had stopped each worker for its first sample; a brood is decoded as it is used | 0.00001; the whole call to 0.01 takes 18.7 s |
+| The islands keep 3 children under way for each core, in place of filling the samples' room | 14.1 s |
+| The model takes two further steps after each generation | 10.7 s, of which about 5 are the start and the end |
+
+In a serial loop, 0, 1, 2 and 4 further steps took Rosenbrock 165, 96, 73 and 65 generations, and the ridge 150, 84 and 66. With 4, half of the runs went astray.
+
+Two wrong turns:
+
+- **Deleting the slices,** and using the islands' model only for each worker's first 96 children. A sphere of 100 floats then ended at 7e-4, against 3e-8.
+- **No model for CMA-ES, with the islands filling its room.** That solved the ridge on idle cores in 12.2 to 15.0 s, but Rosenbrock took 8.1 to 14.0 s, against 6.1 to 13.9 in 0.5.0. The last two rows answer that.
+
+FINAL
+
+**The rate is bound by the peer.** It used 90% of a core while the workers used 41%. A converging search makes nearly every result a leader, which is sealed, ranked and written to the archive, and a short queue makes orders small.
+A deep queue gives more evaluations and a later answer, so we did not go for the aim of 10,000.

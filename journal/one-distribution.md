@@ -46,23 +46,77 @@ Tuning used a serial model with late results, on the lander, on `policy` of `stu
 - **Attempts.** About one lander seed in four falls into "never fire", where every sample ties; the first real run did. Growing the spread only pushed the mean deeper into it. So an attempt that ties, or has long stopped gaining, gives way to a new one.
 - **Without noise,** the spread halves when a window of results is no better than the last. A sphere of 2,000 numbers then reaches 1e-6 in 135,000 evaluations.
 
-**On real processes the lander's gain is not shown.** Five seeds of each ran in turn for 55 s, on four cores that other work shared. Each made 12,000 to 27,000 episodes.
+**At first, real processes showed no gain on the lander.** Five seeds of each ran in turn for 55 s, on four cores that other work shared. Each made 12,000 to 27,000 episodes.
 
 | | Reached a held-out return of 150 | The last answer's return |
 |---|---|---|
 | `maximize`, by its winner, from the call's start | 1 of 5, at 40 s | 249, 2, 8, 16, -34 |
 | The usual strategy in a process pool, by its mean | 2 of 5, at 28 s, 17 s | 12, 215, -124, -51, 200 |
 
-The cores were evaluating for 91 to 95% of the time, against 19% before. The serial model flatters: it looks at the centre every 2 s and takes the first pass, while a winner changed only five times in a run, and so is up to a third of the run old. We did not trace whether that explains all of the gap.
-Next would be longer runs on a quiet machine, and contests that follow a centre more closely.
+The cores were evaluating for 91 to 95% of the time, against 19% before. The serial model flatters: it looks at the centre every 2 s and takes the first pass, while a winner changed only five times in a run, and so is up to a third of the run old.
 
-With 100,000 weights and a slept 50 ms, 32 evaluators on four shared cores were 74 to 82% busy, and the peer took 134 MB. Much of its work was syncing the bundles of kept samples.
+## The lander
+
+Five seeds tell nothing where one seed takes 4 s and the next never lands. So we wrote a throwaway lander in C, as one rigid body, which is 250 times as fast. Its first version lacked the spin that the legs give at the start, and taught
+policies that crashed in the real one. With it, four fixed policies scored within 15 of their real returns, and evolved ones landed in both. Its clock charges 65 µs for a step, on four cores. The example's pole and `policy` guarded against tuning to one problem.
+
+Figures are medians of 16 to 48 seeds (4 to 8 for `policy`): seconds for the lander, and thousands of evaluations for the others. *Lag* is the age of a result, in generations of 32.
+
+| Each row changes one thing | Lander | Pole | `policy` |
+|---|---|---|---|
+| The usual strategy | 59 | | |
+| As it was: 133 samples under way, a lag of 4 | 30 | 34 | 10 |
+| 33 under way, a lag of 1 | 24 | 12 | 11 (lag 2) |
+| And every step has its full length | 11 to 14 | 14 | 11 |
+| And the centre is an average of the last sixteenth | 15 | 14 | 7 |
+
+- **The step was shorter than we thought.** Its formula assumed independent ranks. But the two of a pair share their noise, or tie, so their ranks are close, and the step shrank most on the plateau where the lander never fires. Now the pairs' gains are scaled to a fixed length.
+- **The average** begins only after two results for each number, so a large network pays for the doubled state late or never. Without it, the full steps had cost `policy` on 64 simulated cores 203 s, against 158 before. With it that is 124.
+- **What did not help** the lander: momentum (47 against 24), weight decay (27 to 59), a smaller start, weights that favour the best samples, one seed for a whole generation, a cap on the mean's length, a spread that grows with it, and shrinking the mean while pairs tie (14 of 16 seeds never landed).
+  Ranking the pairs' differences was as good as the full step, but worse if they share no noise. A quicker decay helps `policy` as much as the average, but takes the pole from 14 to 21.
+- **Without noise,** we tried to shrink the spread while the two of a pair score alike. A small regression then ended at 0.002 in place of 0.17 after 3,000 evaluations, but the pole with a fixed start reached 0.55 in place of 0.70. It is not built.
+
+**The winner was the other half.** In a real run it changed after 2, 8, 14 and 34 s. Now, while the samples do better than ever, the centre is [measured without rivals](#the-centre-and-the-winner) about every 530 evaluations.
+
+`python -m studies.optimize.lander`, on an idle machine of 32 cores, with eight searches at once on four cores each, old and new in turn:
+
+| Seconds until the answer has a held-out return of 150; 50 at most | Median | Each run |
+|---|---|---|
+| The usual strategy in a process pool | Over 50 | 7.5, 15.5, 35, 47, and 5 that missed |
+| Before | Over 50 | 40, 46, 47, 48, and 11 that missed |
+| After | 27.7 | 3.7 to 43, and 1 of 15 that missed |
+| After, if pairs do not share their seed | 21.7 | 11 to 22, and 3 of 9 that missed |
+| 32 cores as four machines, one killed after 2 s; a queue of 2 samples for 8 evaluators | 8.0 | 6.1, 6.2, 6.4, 9.6, 11.4, and one over 12 |
+| The same, with 20 ms of samples for each evaluator | 7.0 | 6.0, 6.0, 6.3, 7.8, 7.9, 9.6 |
+
+That is 3.9 times as soon, **just short of four,** and six runs cannot tell the two apart. With 24 cores left, the limit is about 6.5. Winners come 1 to 2 s apart, as the hub hears of the others' evaluations once a second, and results are a generation older than on four cores.
+A short queue has its price: with evaluations of 6 ms on four busy cores, 5 samples under way kept them 51% busy, and 33 kept them 72% busy.
+
+**The test of the example** had lost its demand that the network learns. In the model, the earlier strategy left at least 5 of 200 seeds under 0.15 after 4,000 evaluations, and one at 0.11 after 8,000, on a plateau where the cart leaves the track.
+Now the worst of 200 is 0.25 after 4,000 and 0.35 after 8,000. The test makes about 11,000, and demands 0.25 of the exported network's own episodes.
+
+## 100,000 weights
+
+`python -m studies.speed.functions weights` burns 50 ms for each evaluation. On 32 idle cores that work was 73, 74 and 79% of all time, so **the aim of 90% is missed.** The peer took 114 MB.
+
+| Where the rest goes | Points | Measured by |
+|---|---|---|
+| Storing the samples that lead | About 10 | 32 sleeping evaluators on four cores: 77%, and 88% if the function is pure noise, so that few lead |
+| Making a sample's arrays | 2 | 1.1 ms, alone |
+| Repeats and their tests | Up to 4 | Their budget |
+| The peer, which has no core of its own, and the start | The rest | |
+
+While a search climbs steadily, each generation beats the last, and even 8 leaders turn over all the time. Each is 400 KB, which is written, synced and soon deleted: in the peer's profile, those calls were a third of all samples.
+A leader that stayed a recipe until it had lasted some seconds would save that, but would need its generation to be kept and copied, which [we avoided](arrays.md).
 
 ## The centre and the winner
 
 The centre is better than its samples, but its one draw is seldom among the leaders. So the hub evaluates it now and then, and archives the latest for each contest, against two leaders and the last winner. At first it won, and the contest then gave up, since only a leader could be pinned.
 
-On `policy` at 600 cores, the centre is at its target after 15 s, but a client read such a winner only after 73 s. A round asked two peers for 40 repeats each. With two rounds, and 16 repeats for each peer, it took 45 s, and with 8 it takes 38 s.
+On `policy` at 600 cores, the centre is at its target after 15 s, but a client read such a winner only after 73 s. A round asked two peers for 40 repeats each. With two rounds, and 16 repeats for each peer, it took 45 s, and with 8 it took 38 s.
+
+Now a centre needs no rivals while the median of the samples is higher than at any earlier such time. That choice uses none of its repeats, so one round of at least 12 measures it without bias. Such rounds take at most three quarters of the same budget.
+Once the samples stop improving, and at the end, contests are as before, so a winner outlasts an attempt that begins anew. `policy` at 600 cores now takes 31 s (27 to 37, five seeds).
 
 ## CMA-ES
 
@@ -91,8 +145,8 @@ COCO's shares did not fall (`python -m studies.optimize.bbob`, the same instance
 | 40, 1; 2 | 13.2, 21.2 | 13.4, 23.7 |
 | 10, 16; 2 | 29.9, 62.4 | 29.2, 65.1 |
 
-On 8 simulated cores, `f10-10` took 105 s (71 to 186, seven seeds), against 84 s (62 to 194) in 0.5.0.
+BBOBROWS
 
-With a budget of time and evaluations under half a millisecond, CMA-ES gets a fixed fifth of the children. With 3%, a free sharp ridge ended at 8 to 93, against 0.2 to 24 before. A fifth gives it about as many samples a second as it had then. Its gain was not measured on a quiet machine.
+If evaluations are nearly free, it [draws whole generations at once](budgets-of-time.md#whole-generations).
 
 The model of the peer hid one bug. An answer that only asked for more scores held a `range`, which cannot be encoded, so real peers lost those scores and took 5 s for a generation. A test now runs CMA-ES on simulated peers and allows no failure.
