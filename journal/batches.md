@@ -39,4 +39,10 @@ Records are still repeated singly. With calls of 1 s and a record in every batch
 Three earlier runs gave 11,430 to 15,000. **The aim of 50,000 is missed,** and this design cannot reach it on four cores, which allow 80 µs for a point. A profile on busy cores gave about 90 µs in the peer and 55 in the workers.
 Of the peer's, a fifth compressed the history's rows of 1 KB, a fifth saved the waiting children and leaders, and a tenth named 98 parents for each child. The last is now done once for each order, and was not timed by itself.
 
+A later profile agreed. The peer's main thread was busy all the time, with 46 µs for each point, and the workers were idle for four fifths. About a fifth of that thread each went to reading results and to counting them, and a tenth each to saving the waiting children,
+to records and to posting orders. No part is large enough to give five times. On four busy cores, a function that never improves made 13,300 a second against 7,900, so leaders are not the main cost either, and a second peer gained nothing (7,000).
+Only a batch that is one child to the peer could reach the aim.
+
+We also tried CMA-ES with a whole batch as its generation. It made 16 to 32 generations in 10 s, and never caught up with the islands. With 5, 2 and 1 batches under way, those ended at 25, 14 and 8, and made 12,100, 9,400 and 9,600 points a second.
+
 **More points are not a sooner answer.** The model fits a sphere exactly, and 5,000 children of one population of 96 are a poor use of 5,000 evaluations. Batches pay where a call is dear, and a method that suits large generations is the next step.

@@ -57,7 +57,16 @@ Two wrong turns:
 - **Deleting the slices,** and using the islands' model only for each worker's first 96 children. A sphere of 100 floats then ended at 7e-4, against 3e-8.
 - **No model for CMA-ES, with the islands filling its room.** That solved the ridge on idle cores in 12.2 to 15.0 s, but Rosenbrock took 8.1 to 14.0 s, against 6.1 to 13.9 in 0.5.0. The last two rows answer that.
 
-FINAL
+`python -m studies.speed.functions free targets`, on 8 idle cores, in turn with 0.5.0, six runs each. This is the design of the second wrong turn:
+
+| | 0.5.0 | After |
+|---|---|---|
+| Evaluations a second | 837 to 985 | 4,339 to 5,564 |
+| Sphere to 1e-8, the whole call | 2.3 to 2.7 s | 2.3 to 2.7 s |
+| Rastrigin to 0.5 within 12 s | 1 of 6 | 4 of 6 |
+| The ridge to 0.01 within 12 s | None; 14 to 250 | All |
+
+With the last two rows, on 4 busy cores and in turn, Rosenbrock took 9.9 to 11.5 s, against 12.6 to 17.4 in 0.5.0.
 
 **The rate is bound by the peer.** It used 90% of a core while the workers used 41%. A converging search makes nearly every result a leader, which is sealed, ranked and written to the archive, and a short queue makes orders small.
 A deep queue gives more evaluations and a later answer, so we did not go for the aim of 10,000.

@@ -145,7 +145,17 @@ COCO's shares did not fall (`python -m studies.optimize.bbob`, the same instance
 | 40, 1; 2 | 13.2, 21.2 | 13.4, 23.7 |
 | 10, 16; 2 | 29.9, 62.4 | 29.2, 65.1 |
 
-BBOBROWS
+Seconds to the target for the simulated peers, as the median and range of 8 seeds:
+
+| | 0.5.0 | Now | Now, if no record is repeated |
+|---|---|---|---|
+| `f10-10`, 8 cores | 77 (62 to 189) | **87** (75 to 185) | 76 (66 to 162) |
+| `f8-200`, 8 cores | 360 (281 to 599) | **417** (370 to 559) | 349 (272 to 487) |
+| `f10-10`, 64 cores | 24 (21 to 27) | 25 (23 to 32) | |
+
+**On 8 cores these are 13 to 16% later, and the distribution is not why:** `f8-200` has none, and both gaps close without the [repeats of records](repeated-records.md), which take the place of children while a search improves all the time.
+The clock here stops at the evaluation that meets the target, but for the first row's last two figures, which wait for a client's read. That read adds about 6 s on 64 cores.
+With five seeds and a client's read, `f8-200` takes 90 s on 64 cores, as in 0.5.0, and `f15-40` takes 551 s and 86 s, against 856 and 120.
 
 If evaluations are nearly free, it [draws whole generations at once](budgets-of-time.md#whole-generations).
 
