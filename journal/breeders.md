@@ -77,6 +77,13 @@ So small a model mostly copies its prompt, and half of the money went on duplica
 
 That run and one with large weights found two ways of spending unasked. `try` bred each child twice to see whether it repeats, and `update` called `breed` 32 times in a row. With breeders they now make no repeat, and one call.
 
+## Against a mock's own ledger
+
+A port from the manual alone ran on four machines in network namespaces. The ring's sum matched the ledger through kills, a partition, `continue` and a restore, but for the calls under way on a killed machine. The history's did not after a drain: it had 2.65 for 2.50.
+
+- **Every heir adopts a leaver's waiting children,** and those whose claim lost wrote a duplicate's row, with the cost. Now they write none, and the leaver itself writes that of a child whose claim is refused as known. If a child repeats one that another peer is evaluating at that very moment, it gets no row.
+- **A leaver knew of new rows by its count of evaluations,** so a last row with the purpose `breed` stayed on its disk. With only the first fix, 9 of 10 simulated drains lacked 1 to 4 rows. With both, none of the 10 differed. One of 10 leavers with 7 s to go still counted one cost that got no row, for a cause that was not found.
+
 ## Left open
 
 - `random`, and the children of `seed_from`'s seeds, run on the evaluators even if they call a model.

@@ -1,11 +1,14 @@
 """People pay for calls of a model, so each answer is used and counted once, and `stop.cost` holds."""
 
+from collections import defaultdict
+
 import pytest
 from msgspec.structs import replace
 
 import evoring
-from evoring.model.costs import PER_UNIT
+from evoring.model.costs import PER_UNIT, Receipt
 from evoring.model.search import IslandSettings, ProblemSettings, StopRules
+from evoring.peer.ports import History
 from evoring.peer.search.islands import WIDE
 from evoring.proving.faults import Choice, Churn, Continue, Drain, Kill, Partition, PowerLoss, Stop, Terminate
 from evoring.proving.history import Evaluation
@@ -111,6 +114,26 @@ def test_no_kill_or_drain_loses_an_answer_or_counts_one_twice(fault):
 def test_the_calls_of_a_peer_that_is_leaving_count_against_the_cost(at_s):
     _, costs = play(model := Model(), StopRules(cost=200), 120, (Drain(at_s=at_s, victims=(1,)),), slots=4)
     assert max(costs) == sum(model.bill) == 200
+
+
+@pytest.mark.parametrize("at_s", [20, 26, 32])
+def test_a_leaver_hands_on_each_cost_for_one_row_of_the_history(monkeypatch, at_s):
+    """The keeper of copies knows only the rows that were there when it last listed the files."""
+    listed, unlisted, sizes = [], defaultdict(list), History.sizes
+
+    def add(history, order, output, *_):
+        ids = (order.ids[job - order.job] for job in getattr(output, "jobs", [output.job]))
+        unlisted[history] += [getattr(output, "cost", 0), *(order.receipts.get(id, Receipt()).cost for id in ids)]
+
+    def list_files(history):
+        listed.extend(unlisted.pop(history, ()))
+        return sizes(history)
+
+    monkeypatch.setattr(History, "add", add)
+    monkeypatch.setattr(History, "sizes", list_files)
+    model = Model(repeats=0.1, unusable=0.4)
+    play(model, StopRules(cost=300), 160, (Drain(at_s=at_s, victims=(1,)),), slots=4)
+    assert sum(listed) == sum(model.bill) == 300
 
 
 def test_a_kill_drops_no_young_child_of_the_wide_island():

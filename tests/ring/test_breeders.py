@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from evoring.cli.words import one_line
 from tests.ring.harness import PATIENCE_S, Ring, ask, evoring, until
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "programs"
@@ -152,6 +153,7 @@ def test_async_calls_share_a_loop_and_no_fault_of_one_ends_the_search(tmp_path):
     with closing(Ring(tmp_path, project / "search.toml", 1)) as ring:
         ring.start()
         until(lambda: len(ring.anyone.failures().causes) == 4, "every fault")
+        until(lambda: "The last failure: " in one_line(ring.anyone.status()), "the line of progress to name one")
         ring.await_evaluations(0, 5)
         evoring("stop", *ring.at)
         ring.await_finish()

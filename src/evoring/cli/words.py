@@ -74,8 +74,9 @@ def one_line(status: Status) -> str:
         best = f", winner {estimate(status.winner)}"
     left = f", about {duration(status.remaining_s)} left" if status.remaining_s and not status.stop_reason else ""
     trouble = " ".join(each.message for each in pressing(status))
-    if status.failures and status.failure_causes:
-        trouble += f"{trouble and ' '}{status.failures:,} failed, the last with {status.failure_causes[0].error}"
+    if status.failure_causes:  # those of `breed` are in no count
+        which = f"{status.failures:,} failed, the last with" if status.failures else "The last failure:"
+        trouble += f"{trouble and ' '}{which} {status.failure_causes[0].error}"
     state = "finishing" if status.state == "running" and status.stop_reason else status.state
     return (
         f"[{duration(status.elapsed_s)}] {state}: {status.up}/{status.peers} peers up, "

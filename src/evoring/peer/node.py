@@ -150,7 +150,7 @@ class Node:
 
     def _wire_the_copies_of_the_state(self) -> None:
         ctx = self.ctx
-        self.history = HistoryCopies(ctx, lambda: self.state.evaluations, self.offers, self.transfer)
+        self.history = HistoryCopies(ctx, lambda: self.breeder.rows, self.offers, self.transfer)
         self.replicator = Replicator(
             ctx,
             self.snapshots,

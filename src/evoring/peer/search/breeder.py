@@ -116,6 +116,11 @@ class Breeder:
         return sum(child.has_advanced for child in self._state.children.values())
 
     @property
+    def rows(self) -> int:
+        """It rises with each that is added to the history."""
+        return self._state.evaluations + self._breeding.rows
+
+    @property
     def paid(self) -> int:
         """The children that have been paid for, or are being."""
         if not (self.calls.most or self._state.cost or self.calls.are_running):
@@ -436,4 +441,5 @@ class Breeder:
             self._breeding.note_duplicate(child)
             self._repeats.note_repeat(child.island, not child.parents, is_in_progress=verdict == Verdict.IN_PROGRESS)
         if verdict == Verdict.KNOWN:
+            self._breeding.note_duplicate(child)  # also in a pause, since no heir would
             self._state.tried.add([child.id])

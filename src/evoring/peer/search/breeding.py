@@ -26,6 +26,7 @@ class Breeding:
     ) -> None:
         self.jobs: dict[int, tuple[Breed, Sequence[int]]] = {}  # each one's order, with the islands of that
         self.sampler = Sampler(ctx, state)
+        self.rows = 0  # that it has added to the history
         self._ctx = ctx
         self._state = state
         self._pace = pace
@@ -87,11 +88,14 @@ class Breeding:
             self._failures.note(None, failure)
 
     def note_duplicate(self, child: Child) -> None:
-        if child.receipt:
+        """An adopted child has its row at the heir that evaluates it."""
+        if child.receipt and not child.is_adopted:
             self._record(child, Failed(0, DUPLICATE, "", 0.0))
+            child.receipt = None
 
     def _record(self, child: Child, failure: Failed) -> None:
         """A row for a paid child that gets no evaluation, so that the history has every cost."""
+        self.rows += 1
         columns, me = ([child.id], [child.structure], [child.parents], ()), self._ctx.me
         self._ctx.history.add(Evaluate(failure.job, *columns, peer=me, receipts=receipts_of([child])), failure, 0)
 

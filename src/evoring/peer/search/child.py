@@ -21,6 +21,7 @@ class Child(msgspec.Struct, eq=False, gc=False):
     was_granted: bool = False
     tag: bytes = b""  # of a sample; see `sampler.py`
     receipt: Receipt | None = None
+    is_adopted: bool = False  # from another peer, all of whose heirs have it
 
     @classmethod
     def of(cls, waiting: Waiting, parents: Parents, number: int) -> "Child":

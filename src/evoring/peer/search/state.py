@@ -345,9 +345,9 @@ class State:
         self._descend_from(head, snapshot.records.get(head.sessions))
         self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
-        self.adopt(snapshot)
+        self.adopt(snapshot, is_own=True)
 
-    def adopt(self, snapshot: SavedState) -> None:
+    def adopt(self, snapshot: SavedState, is_own: bool = False) -> None:
         """Take in the members, the results and the waiting children of any peer's state."""
         records = snapshot.records
         self.merge_members(snapshot)
@@ -360,6 +360,7 @@ class State:
             is_new = waiting.id not in self.children and waiting.id not in self.islands
             if is_new and all(ref in records for ref in waiting.parents):
                 self.inherited.append(self.add_child(waiting, tuple(records[ref] for ref in waiting.parents)))
+                self.inherited[-1].is_adopted = not is_own
 
     def merge_members(self, snapshot: SavedState) -> None:
         head, records = snapshot.manifest.head, snapshot.records
