@@ -281,9 +281,11 @@ class Census:
 
     @property
     def _is_fresh(self) -> bool:
+        """Where heartbeats are left out, a reader gets counts as new as if they were not."""
         progress = self._progress
         has_signs = progress.is_whole or progress.summary.number > 0
-        return has_signs and progress.clock.is_current and progress.age_s(progress.sums.began) <= FRESH_S
+        fresh_s = LAST_HEARTBEAT_S if progress.is_whole else FRESH_S
+        return has_signs and progress.clock.is_current and progress.age_s(progress.sums.began) <= fresh_s
 
     def _spacing_s(self) -> float:
         return SPACING_S + self._ctx.members.size / 2000 + self._ctx.health.slack_s
