@@ -9,7 +9,7 @@ import pytest
 from evoring.model.causes import cause_of, combined, gathered
 from evoring.model.views import Cause, Failure
 from evoring.model.vitals import Build, Gauge, Vitals, outliers
-from evoring.peer.orders import Evaluated
+from evoring.peer.orders import Evaluated, Failed
 from evoring.peer.termination.silences import Silences
 from evoring.peer.timesheet import Timesheet
 
@@ -187,3 +187,40 @@ def test_a_slowdown_that_all_peers_share_blames_none():
     rng = random.Random(0)
     looks = timeline(lambda peer, began: rng.uniform(0.15, 0.25) * (10 if began > 100 + peer else 1), 300.0)
     assert changes(looks.values()) == [[]]
+
+
+def spells(looks):
+    return sum(any(look) for look in changes(looks.values()))
+
+
+@pytest.mark.parametrize("peers_with_them", [(0, 1, 2, 3), (2,)])
+def test_long_jobs_that_come_twice_a_day_pass_for_a_block_only_twice_in_a_week(peers_with_them):
+    def costs(peer, began):
+        half_days, since_s = divmod(began, 43_200)
+        is_due = half_days and since_s < 20 and peer == peers_with_them[int(half_days) % len(peers_with_them)]
+        return 400.0 if is_due else 20.0
+
+    assert spells(timeline(costs, 7 * 86_400.0, tick_s=60.0)) == 2
+
+
+def test_rare_long_jobs_hide_no_longer_block_and_none_that_most_peers_share():
+    blocks = {(100, 160): [0], (200, 260): [1], (300, 360): [2], (400, 700): [3], (800, 900): [0, 1, 2]}
+
+    def costs(peer, began):
+        return max([0.3, *(end - began for (start, end), ids in blocks.items() if start <= began and peer in ids)])
+
+    looks = timeline(costs, 900.0)
+    assert (looks[358], looks[590], looks[810]) == ([], [("stuck", [3])], [("stuck", [0, 1, 2])])
+
+
+def test_jobs_that_time_out_do_not_become_rare_ones():
+    silences, sheet = Silences(), Timesheet(1, 0.0)
+    for time in (1000.0, 2000.0):
+        sheet.note(Failed(0, "timed out after 600 s", "", 600.0))
+        silences.note(time, sheet.read(time, ()), 500)
+    assert silences.added_to(Vitals()).once_s == 0
+
+
+def test_two_rare_long_jobs_in_a_row_are_no_slowdown():
+    looks = timeline(lambda peer, began: 30.0 if peer == 1 and (began == 200 or 1000 <= began < 1060) else 2.0, 1100.0)
+    assert "slow" not in {kind for look in looks.values() for kind, _ in look}

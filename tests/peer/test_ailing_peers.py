@@ -7,7 +7,7 @@ import pytest
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
 from evoring.peer import status
-from evoring.proving.faults import Pause, Stop
+from evoring.proving.faults import Kill, Pause, Stop
 from evoring.proving.scenario import ForkSettings
 from evoring.proving.sim.evaluator import _Worker
 from evoring.results.fork.importer import _Importer
@@ -50,6 +50,15 @@ def test_a_blocked_peer_is_named_within_15_s(monkeypatch, peers, blocked):
     assert all(stuck[time] == [blocked] for time in range(36, 50))
     assert health(said[40]).level == "degraded" and said[40].recent_waste["stuck"] > 0
     assert not any(stuck[time] for time in stuck if not 20 < time < 60)
+
+
+def test_rare_long_jobs_are_remembered_across_restarts(monkeypatch):
+    ends = {0: 45, 1: 75, 2: 150}
+    with_costs(monkeypatch, lambda peer, time: 25 if 25 >= ends[peer] - time > 20 else 0.4)
+    restarts = tuple(Kill(at_s=85 + 10 * peer, victims=(peer,), for_s=2) for peer in range(3))
+    said = follow(calm(3, SMALL, duration_s=155, faults=restarts), must_pass=False)
+    stuck = [time for time, found in said.items() if any(each.kind == "stuck" for each in found.obstacles)]
+    assert 40 in stuck and max(stuck) < 85 and said[148].state == "running"
 
 
 def test_children_that_take_far_longer_than_the_founders_are_not_stuck(monkeypatch):

@@ -28,6 +28,7 @@ STEP_S = 5.0  # for which they must last, on every evaluator
 STUCK_S = 8.0  # at least
 STUCK_TIMES = 4  # the longest job, or more if their lengths are uneven
 ONE_STUCK_TIMES = 8  # as long, for one evaluator beside others that work
+RARE_TIMES = 3  # the length that two evaluations in a group have had, unless most peers are silent at once
 FEWEST_CHILDREN, MANY_CHILDREN = 10, 100  # in a group. The fewer, the less their times say of the next
 
 _FIGURE = re.compile(r"\d+(?:\.\d+)?(?:e[-+]\d+)?")
@@ -50,6 +51,8 @@ class Vitals(msgspec.Struct, array_like=True, frozen=True, gc=False):
     longest_ms: int = 0  # of its usual jobs
     all_silent_s: int = 0  # for so long jobs have been running, and none has ended or reported
     one_silent_s: int = 0  # the same, of the job that has been silent longest
+    once_s: int = 0  # the longest evaluation with a result, in the last few days
+    twice_s: int = 0  # the longest that two have taken, one after the other
 
 
 class Build(msgspec.Struct, array_like=True, frozen=True):
@@ -67,6 +70,7 @@ class Gauge:
         self._step: list[float] = []  # the latest costs, if each was unusually high
         self._step_rounds, self._averaged = 0.0, 0
         self._unusual_s = self._far_s = math.inf
+        self._spike_s = 0.0  # the highest cost that proved to be no step. Two such may follow each other by chance
         self._percent = self._steady_percent = self._log_cost = self._mean_s = 0.0
         self._seen = self._samples = self._successes = 0
         self._costs_s: deque[float] = deque(maxlen=COSTS_KEPT)
@@ -95,11 +99,12 @@ class Gauge:
                 ordered = sorted(costs_s)
                 self._unusual_s = ordered[len(ordered) * 49 // 50]
                 self._far_s = ordered[-1] * max(FAR, ordered[-1] / ordered[len(ordered) // 2])
-            self._step, self._step_rounds = [], 0.0
+            if self._step:
+                self._spike_s, self._step, self._step_rounds = max(self._spike_s, *self._step), [], 0.0
             return
         (step := self._step).append(cost_s)
         self._step_rounds += count / self._evaluators
-        is_far = len(step) > 1 and len(costs_s) > FEWEST and min(step) > self._far_s
+        is_far = len(step) > 1 and len(costs_s) > FEWEST and min(step) > max(self._far_s, 2 * self._spike_s)
         if self._step_rounds >= max(1, STEP_S / statistics.fmean(step)) and (len(step) >= STEP_SAMPLES or is_far):
             self._costs_s, self._averaged = deque(step, COSTS_KEPT), min(len(step), FEWEST)
             self._log_cost = statistics.fmean(map(math.log, step))
@@ -162,7 +167,12 @@ def stuck_among(peers: Mapping[int, Vitals]) -> list[int]:
     children = max(min(before) * len(peers), max(each.children for each in peers.values()) // 2)
     limit_s *= max(1.0, MANY_CHILDREN / children) ** 2 if children >= FEWEST_CHILDREN else math.inf
     silent_s = {peer: max(each.all_silent_s, each.one_silent_s / ONE_STUCK_TIMES) for peer, each in peers.items()}
-    return sorted(peer for peer in peers if silent_s[peer] >= limit_s)
+    stuck = sorted(peer for peer in peers if silent_s[peer] >= limit_s)
+    if len(stuck) > max(2, len(peers) / 2):
+        return stuck
+    but_the_longest = sorted(each.once_s for each in peers.values())[:-1]
+    rare_s = max([*but_the_longest, *(each.twice_s for each in peers.values())])
+    return [peer for peer in stuck if peers[peer].one_silent_s >= RARE_TIMES * rare_s]
 
 
 def _stuck(peers: Mapping[int, Vitals]) -> Iterator[Obstacle]:

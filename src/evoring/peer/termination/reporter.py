@@ -133,6 +133,7 @@ class ProgressReporter:
         self._silences.note(now(), reading, self._breeder.gains.children)
         for row in earlier:
             self._breeder.gains.take_on(row.gains)
+            self._silences.take_on(row.vitals)
 
     def _why_idle(self, has_begun: bool) -> Waste:
         if self._termination.done or self._termination.reason():
