@@ -61,7 +61,7 @@ def update(
     try:
         _update(run_file, same_fitness, target)
     except InvalidInput as error:
-        advice = "\n`evoring update --rescore` makes such a fork in place" * ("fork" in str(error))
+        advice = ". `evoring update --rescore` makes such a fork in place" * ("fork" in str(error))
         advice *= str(error) != NO_OPERATOR
         raise InvalidInput(f"{error}{advice}") from None
 
