@@ -83,6 +83,7 @@ A port from the manual alone ran on four machines in network namespaces. The rin
 
 - **Every heir adopts a leaver's waiting children,** and those whose claim lost wrote a duplicate's row, with the cost. Now they write none, and the leaver itself writes that of a child whose claim is refused as known. If a child repeats one that another peer is evaluating at that very moment, it gets no row.
 - **A leaver knew of new rows by its count of evaluations,** so a last row with the purpose `breed` stayed on its disk. With only the first fix, 9 of 10 simulated drains lacked 1 to 4 rows. With both, none of the 10 differed. One of 10 leavers with 7 s to go still counted one cost that got no row, for a cause that was not found.
+- **A child that fails just before a kill is tried again,** and both rows had its cost. The second now has none.
 
 ## Left open
 

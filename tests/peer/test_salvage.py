@@ -8,12 +8,13 @@ import msgspec
 import pytest
 
 from evoring import Result
-from evoring.model.record import seal
+from evoring.model.costs import Receipt
+from evoring.model.record import Subject, seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.island_replication.manifest import Head, Manifest, Waiting
-from evoring.peer.orders import WITHDRAWN, Failed, Spooled
+from evoring.peer.orders import WITHDRAWN, Details, Failed, Spooled
 from evoring.peer.ports import History
 from evoring.peer.search.state import State
 from tests.peer.watched import context
@@ -114,6 +115,16 @@ def test_a_salvaged_failure_is_tried_again_unless_it_is_infeasible(is_infeasible
     after.take_salvaged(snapshot.manifest, [Spooled(0, job, b"", Failed(job, "no", "", 0.0, is_infeasible))])
     assert (after.evaluations, after.infeasible) == (1, is_infeasible)
     assert len(after.children) == len(after.inherited) == 1 - is_infeasible
+
+
+def test_the_second_try_of_a_salvaged_failure_does_not_repeat_its_cost():
+    before, after = state_of(1), state_of(2)
+    child = before.add_child(Waiting(0, bytes(16), b"1", (), 0, receipt=Receipt(0.5, {"call": 4})), ())
+    child.job = job = before.new_number()
+    after.merge(snapshot := before.snapshot(()))
+    details = Details(Subject(structure=b"1", parents=(), began=0.0, lineage=child.id), 0.0)
+    after.take_salvaged(snapshot.manifest, [Spooled(0, job, b"", Failed(job, "no", "", 0.0), details)])
+    assert after.children[child.id].receipt == Receipt(0.0, {"call": 4})
 
 
 @pytest.mark.parametrize(

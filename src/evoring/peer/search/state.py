@@ -405,6 +405,8 @@ class State:
         for each in made:
             if isinstance(each.outcome, Failed):
                 self._tally_failure(each.outcome)
+                if each.receipt and each.details and each.id in self.children:  # its row has the cost
+                    self.children[each.id].receipt = costs.Receipt(notes=each.receipt.notes)
                 if not (each.outcome.infeasible and each.id):
                     continue  # the crash may have caused it, so its child, if that was saved, is evaluated again
             child = self.children.pop(each.id, None)
