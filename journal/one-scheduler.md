@@ -58,7 +58,7 @@ Several tests had flipped with any shift of the random stream.
 | Test | Cause | Change, and its gain |
 |---|---|---|
 | A smaller side with large weights idles for 10 s | Its outbox held it back until it had counted a majority as down | [The same escape as for copies](bugs/smaller-side-waits-for-its-copies.md). Three of three seeds pass |
-| `test_lagging_weights.py`: the finish takes over 30 s | One peer had the last copies. Everyone's fetch slots were taken by fetches that waited in its queue, so new leaders waited beside idle links | While most fetches only wait, one for another lender may pass them. 9 s after the stop, 3 of 19 peers were still busy, where 17 had been |
+| `test_lagging_weights.py`: the finish takes over 30 s | One peer had the last copies. Everyone's fetch slots were taken by fetches that waited in its queue, so new leaders waited beside idle links | While most fetches only wait, one for another lender may pass them. 8 s after the stop, 4 of 19 peers were still busy, where 17 had been |
 | A peer makes under 3 evaluations in 30 s on a shared link of 5 MB/s | A link that others keep full never looks quick, so its leaders of 1 MB crossed 8 KB at a time | The window is at least 50 ms of the speed that the last overdue payload got. The least of any peer, on six seeds, went from 7, 5, 2, 1, 5, 6 to 5, 5, 5, 3, 5, 5. Sums and ages are the same |
 | `few-exact-ranks` | A payload to a peer that lost power and came back counted as 5 s of congestion, and leaders gave way for 15 s | Only a receiver that stayed up counts. Four of four seeds pass, where at least two failed |
 | `test_slow_drain.py` takes over 30 s | Not the links. One of 48 seeds takes 32 s, and the others 22 to 29. Its removal takes 10 s from the wish to the decision, where two other seeds take 3 and 5 | None |
