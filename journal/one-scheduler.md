@@ -64,3 +64,8 @@ Several tests had flipped with any shift of the random stream.
 | `test_slow_drain.py` takes over 30 s | Not the links. One of 48 seeds takes 32 s, and the others 22 to 29. Its removal takes 10 s from the wish to the decision, where two other seeds take 3 and 5 | None |
 
 One wrong turn: the window's change first seemed to raise the ring's evaluations from 73 to 116. That run also had a mistake, which lifted the outbox's limit whenever any peer had not been called lately.
+
+## What is left
+
+`test_lagging_weights.py` can still fail by chance. On one seed, a download timed out after the finish. Downloads were waiting for a fetch slot, or in the queue of the one peer that everyone was repairing from, though other sources were named.
+A fetch passes the waiting ones only if its *first* source is another lender. Beginning with the least asked source should mend that, and was not tried. `tests/known_issues/test_busy_lender.py` shows it.
