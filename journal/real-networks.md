@@ -35,6 +35,6 @@ The first draft asked again when no datagram had come from another machine. That
 
 **Not done.** Such a machine still cannot take part, as that needs relays. The ring does not show it in `status`, since it never became a member. A member whose TCP port is closed later is named by `status`, as before, and not by this.
 
-## A warning that only a ring of two gave
+## A warning that only newcomers got
 
-A member asked to be dialled back again once every row of another machine said "down". But a peer declares another down only on a third one's testimony, and one whose UDP is blocked gets none. So in a ring of five it was never told, while the test, with two members, passed. It now goes by the members that it reaches.
+A member asked to be dialled back again once every row of another machine said "down". But a peer declares another down only on a third one's testimony, and one whose UDP is blocked gets none. So in a ring of five it was never told, while the test passed: it blocked UDP before the first probe had got through. It now goes by the members that it reaches.

@@ -51,9 +51,16 @@ def test_a_newcomer_is_told_what_its_firewall_blocks(first, there, tmp_path, rul
     assert second.output.count(told) == 1 and untold not in second.output
 
 
-@pytest.mark.parametrize("first", [1, 2], indirect=True)
 def test_a_member_is_told_when_udp_stops_passing(first, there, tmp_path):
     second = joiner(there, tmp_path)
     until(lambda: second.events("m0", "started"), "the join")
+    there.ip(f"rule add to {HERE} ipproto udp sport 7000 blackhole")
+    until(lambda: NO_UDP in second.output, "the warning")
+
+
+@pytest.mark.parametrize("first", [2], indirect=True)
+def test_so_is_one_of_three_that_has_been_dialled_before(first, there, tmp_path):
+    second = joiner(there, tmp_path)
+    second.await_evaluations("m0", 160)  # they take 8 s, and its first round of probes 6
     there.ip(f"rule add to {HERE} ipproto udp sport 7000 blackhole")
     until(lambda: NO_UDP in second.output, "the warning")
