@@ -37,4 +37,4 @@ The first draft asked again when no datagram had come from another machine. That
 
 ## A warning that only newcomers got
 
-A member asked to be dialled back again once every row of another machine said "down". But a peer declares another down only on a third one's testimony, and one whose UDP is blocked gets none. So in a ring of five it was never told, while the test passed: it blocked UDP before the first probe had got through. It now goes by the members that it reaches.
+A member asked to be dialled back again once every row of another machine said "down". But a peer declares another down only on a third one's testimony, and one whose UDP is blocked gets none. So in a ring of five it was never told, while the test passed: it blocked UDP before the first probe had got through. It now goes by the members that it reaches. That was not enough where only outgoing datagrams are dropped, as the peer then still takes all others to be up. So it also asks again whenever it has had to refute being down.

@@ -2,7 +2,8 @@
 
 It asks a few peers on other machines to dial it back, and they report to wherever the datagram came from. If none
 reports, but one takes a TCP connection, UDP is at fault. It asks until one has got through, and again whenever all
-members on other machines seem to be down. Nothing but a warning depends on the outcome.
+members on other machines seem to be down, or one has called this peer down.
+Nothing but a warning depends on the outcome.
 """
 
 import asyncio
@@ -63,11 +64,12 @@ class Reach:
 
     async def watch(self, members: Callable[[], Members], log: EventLog) -> None:
         """A fault is told once it has shown in two rounds in a row."""
-        is_proven, last, told = False, "", ""
+        is_proven, last, told, version = False, "", "", 0
         while True:
             await asyncio.sleep(ROUND_S / 2)
             rows = members().rows  # with nobody to confirm it, a peer declares no other down
             is_proven &= any(self._is_elsewhere(rows[each].address) for each in members().alive())
+            is_proven &= version == (version := members().mine.version)  # it rises to refute being called down
             while not is_proven and (asked := self._some_of([each.address for each in members().rows.values()])):
                 fault = await self._fault(asked)
                 if fault and last and told != (told := fault.partition(". ")[0]):
