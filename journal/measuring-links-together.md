@@ -42,6 +42,23 @@ Two things went wrong:
 A random 32 that each send for many was rejected: they would measure their own cards, and not the uplink.
 The price is that a peer whose link has between half and all of the speed that it needs has its whole zone probe every 24 s. That is 4% of what a repair would take. A slower link fails its own first steps, and asks nobody.
 
+## Partial rounds
+
+A peer that restarts has no measurement, and one that stands in for another needs more. Each called a round, in which every peer of the zone sent 1.3 MB in 40 messages. Fifteen real peers with four crashes in 24 s sent 358 KB/s of padding each, where 0.5.0 sent 5. That is more than their islands' changes.
+At 600 peers and 3% of crashes a minute, there would be a round every 3 s for the whole run.
+
+A peer now sits a round out if it counts on at most an eighth of the speed that it got in the last *whole* round. All of those together need at most an eighth of any link that they share, so the peers of a partial round count on seven eighths of what they get.
+Nobody sits out once that round is 150 s old, or for a probe over twice as large as it had. So whole rounds recur, and a growing archive has a few.
+
+| Option | Verdict |
+|---|---|
+| Sit out by the latest speed, of whichever round | Unsound. Twenty peers that each measured alone could each count on a tenth |
+| Sit out up to an eighth of the speed, whatever the probe's size | Unsound. Small probes end before the next begins, so each sees the whole link |
+| The convener decides which rounds are whole | Built first. The convener is the lowest id, and each of its restarts made a whole round |
+| Keep the measurement on disk | Not built. It would not serve stand-ins, empty disks or newcomers |
+
+In the simulated drill, the five rounds that follow restarts now have 1 to 4 senders of 15.
+
 ## Cost
 
 A peer sends at least 16 KB every five minutes while it acknowledges anything, and 170 KB once it holds more than that. On links of 0.2 MB/s with results of 400 KB, the oldest copy went from 13.1 to 14.5 s (means of 10 simulated seeds).

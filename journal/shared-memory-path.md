@@ -1,0 +1,51 @@
+# Workers that breed and evaluate by themselves
+
+Two designs were tried in the real peer, and neither was kept. Both are in "Try workers that select, breed, evaluate and insert through shared memory, in the real peer".
+
+## The problem
+
+A prototype in which workers select and insert through shared memory made 184,000 free evaluations a second, where the product made 33,000. [Selection alone in the workers](cheap-evaluations.md#designs-that-lost) had gained 11%, but kept two orders for each child.
+And with the [wide island](wide-island.md), each child is bred just in time, which takes two orders and a claim.
+
+## The trial
+
+Once the islands are full, the peer posts no more orders. A worker draws parents from a shared table, breeds a batch, drops repeats by a shared filter, and sends the ids. It evaluates the batch two turns later, when the verdicts have come, and inserts its results itself. Its guards and its spool are the real ones.
+The peer keeps the real claims, history, leaders, commits and copies, and reads the table once for each commit. The trial has no failures, budget, restart, lineages, sheltered islands or wide island, so it is an upper bound.
+
+These are three runs each of `studies.speed.cheap`, for 4 s after 11, on 8 cores of an idle machine with other studies on its other cores.
+
+| | Free, thousands a second | Loops + others, µs | Goodput at 1 ms, % |
+|---|---|---|---|
+| 0.5.0 | 16.6, 17.2, 17.4 | 78 + 370 | 67.7, 66.7, 68.6 |
+| The product | 28.6, 27.8, 35.1 | 57 + 112 | 82.3, 83.2, 86.0 |
+| The same without the wide island | 31.9, 24.2, 37.2 | 50 + 119 | 85.3, 85.2, 86.3 |
+| The trial, batches of 32 | 32.1, 37.2, 37.5 | 43 + 103 | 84.1, 83.1, 83.3 |
+| Batches of 100 | 53.2, 42.0, 47.0 | 32 + 98 | 85.3, 83.4, 85.0 |
+| Target | 55 | 145 in all | 90, or 110 µs in all |
+
+**It gains nothing at 1 ms.** Free evaluations gain half with batches of 100, but a worker then has 300 children under way, and [stale parents are dear](orders.md#search-quality). Even so it misses the target.
+
+We had guessed that the orders were what kept the peer from the prototype's 5 µs. But the first loop stayed 72 to 80% busy without them. In a profile of the trial, claims and their datagrams were about half of it, and the rest was history, leaders and commits, most of which the prototype lacked.
+The workers are the larger part, and hardly changed. Of one's time, 28% goes to the guards around user code, 17% to hashing and encoding children, 13% to fresh copies of the parents, and 7% to the spool.
+
+So what stands in the way is about 100 µs in workers and threads, and 30 in the loops, against a roofline of 45 in all. No part of either is over a sixth. Only native code for the worker's whole step would halve it.
+
+## One order that breeds and evaluates
+
+With a batch of one and no wait for the verdict, the same trial is an order that breeds a child and evaluates it while it is claimed. At 50 ms, burnt, with peers of 6, 1 and 1 cores:
+
+| | Goodput, % | Repeats, % | Loops, µs an evaluation |
+|---|---|---|---|
+| Just in time, with all children for the wide island | 93.8, 94.1, 94.8 | 0 | 1,900 |
+| One order, claimed meanwhile | 94.6, 95.5, 95.8 | **1.8, 1.0, 1.1** | 1,070 |
+| One order, which breeds the next child before it evaluates this one | 96.4, 97.2, 97.4 | 0 | 930 |
+| The queue of the other islands | 97.8, 97.1, 97.8 | 0, 0.3, 0 | 490 |
+
+One order gains 1.4 points, but makes ten times the repeats that are allowed, since a refusal comes too late to stop user code. Breeding one ahead gains 3 points, but every parent is then a whole evaluation older, which is what the wide island is there to avoid.
+Just in time, the 6 points that are lost are 5 of CPU and 1 of waiting. So hiding the claim was aimed at the smaller part.
+
+## The idle cores that were not
+
+`studies.answer` had shown cores 84% busy at 50 ms, and we blamed the round trip. By quarters of a second, the simulated cores were 98% evaluating and 2% breeding from the second quarter on. The study's clock starts at the check of the reference, 0.4 s before the first child, and the whole search takes 5 s.
+
+With weights of 25 KB they were 72% busy, for another reason. A peer that has not yet had a result copied may have only 1 MB uncopied, which is 13 results. That copy waited for the next round, so all evaluators idled for 1 to 2 s after each start. Hurrying it took `nk` on 64 simulated cores from 7.1 s to 5.4, on one seed.
