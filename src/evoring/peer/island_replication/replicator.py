@@ -320,6 +320,12 @@ class Replicator:
         elif now() > self._beat_at - RESULTS_S:
             self.hurry.set()
         self._hurry_across()
+        self._hurry_the_proof()
+
+    def _hurry_the_proof(self) -> None:
+        """Evaluators that wait for the first copy of a result must not wait for a round too."""
+        if self.lacks_room and not self._admission.is_proven:
+            self.commit().add_done_callback(lambda _: self.hurry.set())
 
     def _hurry_across(self) -> None:
         """Large results go to another zone at once, so that few are left over if the link slows (P9)."""
