@@ -323,8 +323,11 @@ class Replicator:
         self._hurry_the_proof()
 
     def _hurry_the_proof(self) -> None:
-        """Evaluators that wait for the first copy of a result must not wait for a round too."""
-        if self.lacks_room and not self._admission.is_proven:
+        """Evaluators that wait for the first copy of a result must not wait for a round too.
+
+        Large results do: on narrow links, hurrying them made copies up to 20 s old (P2).
+        """
+        if self.lacks_room and not self._admission.is_proven and 0 < self._admission.result_bytes < LARGE_BYTES:
             self.commit().add_done_callback(lambda _: self.hurry.set())
 
     def _hurry_across(self) -> None:
