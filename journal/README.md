@@ -93,6 +93,9 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The fork server](fork-server.md), [whose failure it is](failing-fast.md) | Share a load where a fork is as good; a failure counts only if its slot can evaluate |
 | | [The hot path](hot-path.md) | One queue, parents by name, losers dropped; cold code is the cost |
 | | [Leaders on the beat](leaders-on-the-beat.md) | Wake-ups cost, and bytes hardly do, so weights still travel twice |
+| | [Leaders in a search that gains](leaders-travel-less.md) | What sending weights once could gain, and three ways of sending fewer that lost |
+| | [Waste under crashes](waste-under-crashes.md) | Launches, refills and padding, and what stands in the way |
+| | [Workers that breed and evaluate by themselves](shared-memory-path.md) | Shared memory gains only with free evaluations, and one order makes repeats |
 | | [A worker's loop](worker-loop.md) | Orders that the peer can cut, results through shared memory, and a spool without its thread |
 | | [Orders](orders.md) | Children in batches, with the peer as the islands' only writer; old bars and leaders were the next limits |
 | | [Cheap evaluations](cheap-evaluations.md) | 4.5 times the rate of 0.3.0, and it lasts; selection in the workers gained only 11% |

@@ -48,4 +48,5 @@ Just in time, the 6 points that are lost are 5 of CPU and 1 of waiting. So hidin
 
 `studies.answer` had shown cores 84% busy at 50 ms, and we blamed the round trip. By quarters of a second, the simulated cores were 98% evaluating and 2% breeding from the second quarter on. The study's clock starts at the check of the reference, 0.4 s before the first child, and the whole search takes 5 s.
 
-With weights of 25 KB they were 72% busy, for another reason. A peer that has not yet had a result copied may have only 1 MB uncopied, which is 13 results. That copy waited for the next round, so all evaluators idled for 1 to 2 s after each start. Hurrying it took `nk` on 64 simulated cores from 7.1 s to 5.4, on one seed.
+With weights of 25 KB they were 72% busy, for another reason. A peer that has not yet had a result copied may have only 1 MB uncopied, which is 13 results. That copy waited for the next round, so all evaluators idled for 1 to 2 s after each start. It is now hurried. On 64 simulated cores `nk` takes 5, 6 and 7 s, where it took 7, 8 and 8.
+Hurrying results of any size failed four tests of narrow links, in which copies became up to 20 s old. So those of 100 KB or more still wait.
