@@ -45,7 +45,7 @@ None was timed alone on real peers.
 | 40 s, with all three | 6.34, 6.17, 5.64 | 7.49, 7.57, 5.73 | 8.03, 6.28, 5.72 | 0.88, 0.57, 1.48 | 1 to 28% |
 
 In the first row the gap was still 0.35 point, as it had been. Those partial rounds became whole whenever their convener restarted, which was then mended.
-The second row was meant to settle it, and cannot: the host took 12, 1 and 1% from 0.5.0, and 6, 5 and 3% from the new code. On a quiet host that case wastes about 5. It should be run again.
+The second row was meant to settle it, and cannot: the host took 12, 1 and 1% from 0.5.0, and 6, 5 and 3% from the new code. On a quiet host 0.5.0 once wasted 4.9 there. It should be run again.
 
 ## What stands in the way
 
