@@ -11,6 +11,8 @@ The simulator charges no CPU to a peer, and one machine can hold 600 evaluators 
 The job is `nk` with 25 KB inherited, and evaluations that burn 0.4 to 1.2 s of CPU. Of the machines, 3% crash in a minute and stay down for a minute on average; a third come back empty. Each machine reads `best` from its own peer twice a second.
 The machines are virtual, and 2 ms apart. Their processors differ, which burnt time hides. Every figure is one run, and the simulator's seeds spread by about 10%.
 
+A second cluster of the same size asks whether the rules that were kept gain what their first forms did, and whether `status` gives the same goodput as the function's log at this size.
+
 ## The limit
 
 No search is known that needs fewer evaluations with these operators than a central steady-state GA, with no delay, no crash and no CPU of its own. So that is the limit: `studies.answer nk --cores 600 --methods steady:size=16`.

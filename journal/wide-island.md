@@ -15,7 +15,7 @@ The central GA pays for its speed on deceptive problems. In the model below it n
 |---|---|
 | Replica | Each peer holds the best 16 results that it has made or heard of |
 | Parents | Two tournaments of 8 among those |
-| Pushes | A result is pushed to all if its rank is below the credit, which grows by at most 28 pushes or 36 KB a second and falls with every push of any peer. A lead over the best is a negative rank |
+| Pushes | A result is pushed to all if its rank is below the credit, which grows by at most 28 pushes or 36 KB a second ([more](where-the-time-goes.md#what-was-changed) if every peer makes many results) and falls with every push of any peer. A lead over the best is a negative rank |
 | Share | m² / (m² + 0.15²), where the momentum m sums the gains of the best score. Each is divided by a failed child's median loss, counts at most 1, and fades with the fifth power of the run's age |
 | Queue | None while the share is high, unless claims are slow. 0.5.0's queue returns as (1 − share)⁴ |
 | Separation | Own wide results are saved on the open island. The second island takes over the open one's former job, and sees nothing of the wide line |
@@ -147,7 +147,26 @@ Single runs range from 22 s to over 1,200, so a median of 21 is good only to abo
 
 So `formula` is level, and traps miss the aim. The model had the wide island at 0.9 times on traps, and was wrong. Neither has been run again at 8 or 600 cores.
 A sixth of the runs on traps end within 100 s, where 0.5.0 never did. But 0.5.0 solves 18 of 42 between 300 and 600 s, and the wide island 3. That is more than the first 200 s can explain, in which the other islands get no children.
-The next guess to test is founders: 0.5.0's queue began each open island with about 45 random structures, and a local island gets about 8.
 A cap on the momentum, faster fading, more founders for the local islands, fewer draws and other shares of open groups each changed the model's figures by less than their error.
 
-Not measured: the pitch search, a plateau of hours, and 4,096 cores.
+The model was wrong about founders too. One random structure in 50 has a solved block, and mutation almost never makes one. 0.5.0's queue began each open island with about 45 founders, by accident, and a local island got about 8.
+
+| Traps on 64 cores: founders of a local island | Seeds | Solved within 100 s | From then until 950 s | The median, s |
+|---|---|---|---|---|
+| 64 | 3001 to 3030 | 6 | 9 of 24 | Over 1,000 |
+| **200, its whole population** | The same | 6 | 15 of 24 | 813 |
+| The same, on later code | 5001 to 5021, fresh | 4 | 6 of 17 | Over 950 |
+
+So the local island now begins full, which costs a peer of 8 cores 20 s once the wide island has stalled. Of all 51 runs, 31 end within 950 s, and their median is 853 s: 1.3 times 0.5.0's 648. **The fresh seeds alone just miss the aim.** What is left is mostly the 200 s before the local islands begin.
+
+### Larger rings and longer searches
+
+| `nk`, seeds 2001 and 2002 | Seconds | Aim |
+|---|---|---|
+| 4,096 cores | 18 and 19, against 27 at 600. The cores were 89% busy | 1.4 times as fast |
+| 600 cores, to a loss of 270.2 | 270, and **over 420** | 320 |
+
+On [600 real cores](where-the-time-goes.md) the loss was 275.7 after 290 s. The wide island still had 99% of the children, and its parents were the best there were, but only one child in a thousand gained.
+The central search needs 144 to 303 s, and misses too if it keeps only 4 members. So this row depends on which hill the first minute chose.
+
+Not measured: a plateau of hours.
