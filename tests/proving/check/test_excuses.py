@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import StopRules
-from evoring.peer.membership.config import Leaving
+from evoring.peer.membership.config import Leaving, Phase
 from evoring.proving import history as h
 from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.facts import Facts
@@ -198,6 +198,21 @@ def test_retired_members_count_for_both_sides_until_they_are_removed(has_recover
         story.call(20, 0, "recover")
     story.event(50, declarer, "finished", declared=True)
     assert ("smaller side" in story.evidence("members")) != is_larger
+
+
+@pytest.mark.parametrize(
+    ("done_at", "recovers", "is_excused"), [(9, True, True), (9, False, False), (30, True, False), (None, True, False)]
+)
+def test_a_recover_may_complete_a_finish_that_most_could_have_accepted(done_at, recovers, is_excused):
+    story = Story()
+    for peer in range(7) if done_at else ():
+        story.event(done_at, peer, "done", reason="an operator asked for the stop")
+    story.cut_off(10, 100, 0, 1)
+    if recovers:
+        story.call(49.5, 0, "recover", took_s=1, down=(2, 3, 4, 5, 6))
+    decide(story, 50, replace(story.config, phase=Phase.FINISHED).succeeding(story.config), 0)
+    story.event(50, 0, "finished", declared=True)
+    assert ("smaller side" in story.evidence("members")) != is_excused
 
 
 @pytest.mark.parametrize(("time", "is_excused"), [(27, True), (60, False)])

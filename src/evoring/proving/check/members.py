@@ -15,7 +15,7 @@ from evoring.proving.check.lineage import ancestors, is_forced, unexcused_breaks
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import can_read, first_loss, may_have_lost_all_copies
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import OK, Notice
+from evoring.proving.history import OK, Event, Notice
 
 FEWEST_MEMBERS = 3
 
@@ -85,8 +85,25 @@ def _given_up_by_few(facts: Facts) -> Iterator[Breach]:
         if event.event == "retired":  # which needs none that had notice and gave up its vote
             needed = (peerset.of(m.id for m in c.members if m.voter or m.leaving != Leaving.ON_EXIT) for c in configs)
             counted += [each - _observers(config) for each, config in zip(needed, configs, strict=True)]
+        if event.event == "finished":
+            heard = max(heard, _in_reach_of_the_proposal(facts, event), key=len)
         if not any(facts.is_majority(heard, time, [each]) for each in counted):
             yield facts.breach(time, event.peer, f"logged {event.event} on the smaller side, with peers {heard}")
+
+
+def _in_reach_of_the_proposal(facts: Facts, finished: Event) -> list[int]:
+    """A `recover` first completes what its peer had accepted. So who was in reach once all were done, in that epoch?"""
+    decided = (each for each in facts.epochs.decided.values() if each.time <= finished.time)
+    epoch = max((each for each in decided if each.decider == finished.peer), key=lambda each: each.time, default=None)
+    if not (epoch and is_forced(facts, epoch)):
+        return []
+    before = facts.epochs.before(epoch.config)
+    done = {event.peer: event.time for event in reversed(facts.events("done")) if event.time <= finished.time}
+    if not done or before.everyone != epoch.config.everyone:
+        return []
+    since = max(*done.values(), *(each.time for each in facts.epochs.decided.values() if each.config == before), -inf)
+    moments = [since, *facts.conditions.partition_changes(since, finished.time)]
+    return max((in_reach_of(facts, finished.peer, time) for time in moments), key=len)
 
 
 def _votes(config: Config) -> Counter[str | int]:
