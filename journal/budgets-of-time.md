@@ -66,7 +66,16 @@ Two wrong turns:
 | Rastrigin to 0.5 within 12 s | 1 of 6 | 4 of 6 |
 | The ridge to 0.01 within 12 s | None; 14 to 250 | All |
 
-With the last two rows, on 4 busy cores and in turn, Rosenbrock took 9.9 to 11.5 s, against 12.6 to 17.4 in 0.5.0.
+With the last two rows, in three runs each, of which the first pair had a busy host:
+
+| | 0.5.0 | As built |
+|---|---|---|
+| Evaluations a second | 451 to 734 | 3,306 to 5,183 |
+| Rosenbrock to 0.001, the whole call | 11.5, 8.1, 8.8 s | 10.9, 8.6, 9.8 s |
+| Rastrigin to 0.5 within 12 s | None | 2 of 3 |
+| The ridge to 0.01 | None; 92 to 140 | 9.6 to 10.9 s |
+
+So Rosenbrock is within 0.5.0's range, with a median that is a second later. On 4 busy cores it took 9.9 to 11.5 s, against 12.6 to 17.4.
 
 **The rate is bound by the peer.** It used 90% of a core while the workers used 41%. A converging search makes nearly every result a leader, which is sealed, ranked and written to the archive, and a short queue makes orders small.
 A deep queue gives more evaluations and a later answer, so we did not go for the aim of 10,000.

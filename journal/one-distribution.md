@@ -155,7 +155,7 @@ Seconds to the target for the simulated peers, as the median and range of 8 seed
 
 **On 8 cores these are 13 to 16% later, and the distribution is not why:** `f8-200` has none, and both gaps close without the [repeats of records](repeated-records.md), which take the place of children while a search improves all the time.
 The clock here stops at the evaluation that meets the target, but for the first row's last two figures, which wait for a client's read. That read adds about 6 s on 64 cores.
-With five seeds and a client's read, `f8-200` takes 90 s on 64 cores, as in 0.5.0, and `f15-40` takes 551 s and 86 s, against 856 and 120.
+With five seeds and a client's read, `f8-200` takes 90 s on 64 cores, as in 0.5.0, and 52 s on 600 (three seeds; 47 in one before), and `f15-40` takes 551 s and 86 s, against 856 and 120.
 
 If evaluations are nearly free, it [draws whole generations at once](budgets-of-time.md#whole-generations).
 
