@@ -9,9 +9,10 @@ import pytest
 from evoring.model.causes import cause_of, combined, gathered
 from evoring.model.views import Cause, Failure
 from evoring.model.vitals import Build, Gauge, Vitals, outliers
-from evoring.peer.orders import Evaluated, Failed
+from evoring.peer.orders import Failed
 from evoring.peer.termination.silences import Silences
 from evoring.peer.timesheet import Timesheet
+from tests.model.fixtures.alarms import timeline
 
 
 def watch(peers, evaluate, steps, every=10):
@@ -138,27 +139,6 @@ UNEVEN = {
     "one in ten takes a minute": lambda rng: 60 if rng.random() < 0.1 else 0.2,
     "hours": lambda rng: rng.uniform(1800, 14400),
 }
-
-
-def timeline(costs, until_s, slots=1, tick_s=2.0):
-    """The alarms at each tick, by time. `costs(peer, began)` gives the length of an evaluation."""
-    peers = range(4)
-    gauges, sheets = [Gauge(slots) for _ in peers], [Timesheet(slots, 0.0) for _ in peers]
-    silences = [Silences() for _ in peers]
-    running, made, looks = [[(0.0, costs(peer, 0.0)) for _ in range(slots)] for peer in peers], [0] * 4, {}
-    for time in itertools.takewhile(until_s.__ge__, itertools.count(tick_s, tick_s)):
-        vitals = {}
-        for peer, jobs in enumerate(running):
-            for slot in range(slots):
-                while (end := sum(jobs[slot])) <= time:
-                    gauges[peer].note(False, jobs[slot][1])
-                    sheets[peer].note(Evaluated(0, [0.0], [jobs[slot][0]], [jobs[slot][1]], {}, {}))
-                    jobs[slot], made[peer] = (end, costs(peer, end)), made[peer] + 1
-            ages_s = [time - began for began, _ in jobs]
-            silences[peer].note(time, sheets[peer].read(time, ages_s, ages_s), made[peer])
-            vitals[peer] = silences[peer].added_to(gauges[peer].read(Build()))
-        looks[time] = [(each.kind, each.peers) for each in outliers(vitals, [])]
-    return looks
 
 
 @pytest.mark.parametrize("slots", [1, 8])
