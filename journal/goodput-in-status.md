@@ -57,3 +57,5 @@ The two that miss each lack 7 s of the evaluators' time. That fits one process w
 - Nobody knows what a peer did between its last row and its crash. If that work is rolled back, it is missing from both the lost time and the total. With every peer crashing once a minute, and 40% of them losing their disks, the simulator's `status` was 1.1 points too high.
 - A process that dies before it has restored its islands leaves no row, and its time is not counted.
 - A structure that two peers have both evaluated counts twice.
+- What an evaluation did before a crash is lost, even if it resumes from a checkpoint. On three real peers with trainings of 20 s and four kills, `lost` was 11.7%, though each kill can have cost only a step of 0.5 s. The checkpoint's lock could keep the seconds up to its step, for the worker that resumes it to credit. That was not built.
+- With every peer crashing once a minute and evaluations of 4 s, the third seed that was tried is 1.5 points too high. Both are [known issues](../tests/known_issues/test_untrue_status.py).

@@ -121,7 +121,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 |---|---|
 | A folder from before 0.3.0 trusts another run's database | No fix possible: that database names no run |
 | Strangers who hold all connections delay clients | No bug: a client is delayed, and then served. Beside 420 stalled connections its first answer took 0.5 s. A flood was not run again |
-| A deadly submit that `curl` repeats takes down six peers or more | Open. [A fix failed](bugs/one-submit-crashes-every-peer.md#a-loop-that-moves-on-at-once), as it refused a harmless submit ([test](../tests/known_issues/test_deadly_loop.py)) |
+| A deadly submit that `curl` repeats takes down six peers or more | [Fixed](bugs/one-submit-crashes-every-peer.md#a-loop-that-moves-on-at-once): it takes down three ([test](../tests/ring/test_deadly_submit.py)) |
 | A dashboard's link gives its key to whoever has the port | [Fixed](bugs/dashboard-link-gives-its-key-away.md) in 0.6.0, by a key for each process |
 | A process on a tunnel's port sees a dashboard's answers | No fix possible over plain HTTP: such a process is a tunnel, and the same relay plays both in [the tests](../tests/web/test_relayed_dashboard.py). An open page gives it no key |
 | Plain HTTP gives the token to whoever has the port | No fix possible: the other client sends it while no peer is there. evoring's own client checks first, and the manual uses `https://` throughout |

@@ -41,3 +41,24 @@ False alarms, in a model of four peers (`timeline` in `tests/model/test_alarms.p
 | 0.3 s, but 0.5% take 30 s | 28 / 1 | 2 / 0 |
 
 The last row cannot be mended while a block is named within 15 s: one job of 30 s after 200 of 0.3 s is exactly what a block looks like. So the message says "seem stuck", gives both times, and makes the ring `degraded`, not in need of attention.
+
+## Three weeks
+
+Runs of ten minutes hid the larger fault. The memory of a long job halved in an hour, needed two on the same peer, and ended with the process. So jobs that come a few times a day were new each time.
+
+- **Stuck.** A second memory halves in three days, passes to the next process in the row, and is pooled: two such jobs on any peers of a group count. A peer is then named only after three times that length.
+  Only jobs with a result enter it, or two timeouts would hide every later hang. It is ignored while most peers, and at least three, are silent, since rare jobs do not coincide.
+- **Slow.** Two long jobs in a row, after 200 short ones, passed for a step. Two costs now make a step only if they are twice any earlier cost that proved to be none. Otherwise it takes five.
+
+The table counts the alarms of one modelled run of three weeks, with four peers of one evaluator and a look every 10 s. The first change moved only the first column, and the second only the second.
+
+| Lengths | Stuck, before / after | Slow |
+|---|---|---|
+| 2 s, but 1 in 20,000 takes 60 s | 167 / 2 | 0 / 0 |
+| 60 s, but 1 in 1,000 takes 9 minutes | 25 / 2 | 0 / 0 |
+| 2 s, but 1 in 2,000 takes 30 to 300 s | 3 / 2 | 2 / 0 |
+| 2 s, but 0.5% take 30 s | 0 / 0 | 17 / 0 |
+| Pareto, with an index of 1.5; lognormal, with a sigma of 1.5 | 0 / 0 | 0 / 0 |
+
+The price: after two blocks of two minutes that ended well, one peer's next block is named after six minutes, and not after 15 s.
+Letting the first memory last for days was not built, since its limit grows faster than the job: two such blocks among jobs of 0.3 s would hide the next for 80 minutes.

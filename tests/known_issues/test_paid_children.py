@@ -1,8 +1,8 @@
 """Answers of a model that were paid for, and that nobody sees."""
 
 from tests.known_issues.verdict import demand, known
+from tests.ring.fixtures.breeders import rows_of
 from tests.ring.harness import ask, evoring, until
-from tests.ring.test_breeders import rows_of
 
 PROBLEM = """
 import time, evoring

@@ -1,6 +1,5 @@
 """Real breeders: the example against a mock of a model's API, and calls that go wrong."""
 
-import csv
 import json
 import os
 import shutil
@@ -12,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from evoring.cli.words import one_line
+from tests.ring.fixtures.breeders import rows_of
 from tests.ring.harness import PATIENCE_S, Ring, ask, evoring, until
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "programs"
@@ -65,12 +65,6 @@ def mock():
         yield server
         server.answers.set()
         server.shutdown()
-
-
-def rows_of(folder, *ring):
-    evoring("history", *ring, "--out", folder / "history.csv")
-    with (folder / "history.csv").open(newline="") as file:
-        return [row for row in csv.DictReader(file) if row["purpose"] != "check"]
 
 
 def test_the_example_spends_its_cost_and_loses_no_answer_to_a_kill(tmp_path, mock):

@@ -35,3 +35,12 @@ def test_an_old_disk_counts_though_its_first_process_died_before_reading_it(disk
     story.kill(21.1, 0)
     story.launch(22, 0)
     assert Facts(story.history).epochs.at(30).epoch == epoch
+
+
+@pytest.mark.parametrize(("paid_at", "cost", "is_met"), [(9, 0.5, True), (9, 0.499, False), (11, 0.5, False)])
+def test_a_stop_for_the_cost_needs_all_of_it_spent_by_then(paid_at, cost, is_met):
+    story = Story(stop=StopRules(cost=1.0))
+    story.add(h.Paid(5, 0.5))
+    story.add(h.Paid(paid_at, cost))
+    story.event(10, 2, "stopping", reason="the ring has spent its cost of 1")
+    assert ("no rule was met" in story.evidence("rules")) != is_met
