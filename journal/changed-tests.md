@@ -717,3 +717,37 @@ The simulated history of `tests/peer/fixtures/history_copies.py` now ignores a s
 The test of goodput under churn with evaluations of 4 s has 30 peers, where it had 6, and still allows one point. With 6 it failed once, at 1.5 points: [the error of a few crashes](goodput-in-status.md#results) does not average out in so little time. That change has had no second reader.
 
 `missed-notice` and `few-exact-ranks` were expected failures, and must now keep every promise on the same four seeds. The expected failure of a wave after a lost zone tries seed 3 before its three others, since those now mostly pass. Seed 1 is also an ordinary test.
+
+## The second reading of goodput, breeders and the scheduler
+
+A model that had made none of them read every change to an existing test, fixture or checker since `b45690ef`, and five earlier ones. None hides a loss or a wrong answer, as far as it can tell.
+Of the new simulated tests it ran 17 on the source of `b45690ef`, and all failed there. It only read the others.
+
+Two were looser, and what they demanded is now a known issue.
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| Goodput under churn | Its churn was halved and shortened, which had no entry here. Then the case of 4 s went from 6 peers to 30, after it failed | The workload gave way to an error of up to 1.5 points. `known_issues/test_untrue_status.py` has the first churn and six peers |
+| `missed-notice` | It moved to the suite, on four seeds | Much rarer, but not gone: 7 of 12 seeds failed at `b45690ef`, and 1 of 24 does now. That seed is in `known_issues/test_new_heirs.py` |
+
+| Change | Verdict |
+|---|---|
+| `few-exact-ranks` moved to the suite | Mended: 12 of 12 seeds failed, and none does |
+| The wave after a lost zone tries seed 3 first | Sound. The bug is narrower, and is listed so. Seed 3 now ends the test, so seeds 0 and 2 were run apart, with 4, and all pass |
+| The hung import and the deadly submit moved to the suite | Stricter. The 503 must name the three peers, and all four others must stay up |
+| The checker accepts a spent `stop.cost`, in P7 and for a stop | Sound. It sums the problem's own log, and no scenario without a cost is affected. Nothing showed that it could refuse, so `test_what_a_peer_knew.py` now plants a stop that is early and one that is short |
+| With breeders, `try` does not repeat `breed`, and `update` does not call it between evaluations | No test changed, and nothing without breeders. A paid `breed` runs in another process, so it can leave no state in an evaluator. `try` no longer tells whether it is deterministic |
+| The expected failure on a full core | It accepted a run that never finishes, and no longer does. It is still looser than before 0.6.0, by a late finish and live peers shown as down, which are listed as open |
+| `test_true_status.py` submits 100 entries first | Sound. The workload only makes sure that enough are lost, and the count must still be right |
+| `test_edits_without_inotify.py` accepts a hold at the load | The hold, its file and the lack of a score are demanded as before. It no longer shows that a worker was replaced, whose cause is unknown |
+| The stand-in client of `test_old_code.py`, the second discard of a history file, and two mocks that moved to `Scheduler` | Set-up only, and true to the real ones |
+| `Rescoring` in `test_winner.py` | Sound. The mean must still fit the exported weights, and those still depend on the parent's |
+| `update --rescore` on a local ring, in `fleet/test_rescore.py` | That refusal is gone with the feature. It now demands the advice for a ring that is down |
+
+## A finish that `recover` completes
+
+In the scenario 135002202, the checker of members once found a finish on the smaller side. A trace showed that the finish was proposed with all six peers done and answering. All six had accepted it when the network was cut, 15 ms later.
+A `recover` completed that very proposal 43 s afterwards, as it must, since it may have been decided. The checker now excuses a finish only if a `recover` decided it, with the same members, and a majority was in reach after the done reports.
+`test_excuses.py` plants three finishes that it still refuses. That change has had no second reader.
+
+`timeline` of `test_alarms.py`, the churn of `test_goodput.py` and `rows_of` of `ring/test_breeders.py` moved to fixtures, with the same values.

@@ -60,5 +60,5 @@ The table counts the alarms of one modelled run of three weeks, with four peers 
 | 2 s, but 0.5% take 30 s | 0 / 0 | 17 / 0 |
 | Pareto, with an index of 1.5; lognormal, with a sigma of 1.5 | 0 / 0 | 0 / 0 |
 
-The price: after two blocks of two minutes that ended well, one peer's next block is named after six minutes, and not after 15 s.
+The price: after two blocks of two minutes that ended well, one peer's next block is named after six minutes, and not after 15 s. One outage that two peers shared counts as two blocks. `timeout_s` still ends a job that hangs.
 Letting the first memory last for days was not built, since its limit grows faster than the job: two such blocks among jobs of 0.3 s would hide the next for 80 minutes.
