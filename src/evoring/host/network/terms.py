@@ -44,6 +44,7 @@ def terms_of(run: Run) -> Terms:
     del settings["problem.outputs"], settings["problem.ignore"]
     del settings["problem.noisy"], settings["problem.tolerance"]  # may be set in a run that has begun
     del settings["islands.founders"], settings["problem.measured"], settings["problem.isolated"]  # likewise
+    del settings["problem.breeders"]  # no peer relies on how many another has
     marks = sorted(mark for table in _marks(run).values() for mark in table.values())
     values = {name: _brief(value) for name, value in settings.items()}
     return Terms(values, b"".join(marks) if len(marks) <= _MARKS else b"")
