@@ -440,3 +440,8 @@ Those from 830100000 on had `--peers 4-14`. They ran on these commits: 280 on `e
 | 830300301 with `--zones --peers 4-14` | [The same newcomers replaced two zones](bugs/newcomers-replace-two-zones.md) |
 | 1000000000429 with `--peers 3-8` | [A list was complete after an elite had been lost](bugs/complete-list-after-a-lost-elite.md) |
 | 710900045 and 830500503 with `--zones`; 830700201 with `--elastic`; 1000000000365 | [The checker was wrong](bugs/checker-excused-too-much.md#false-alarms) |
+
+## Small results on a link far below the guarantees' limit
+
+`test_so_it_does_with_small_results_whose_writes_are_hedged` failed once, with a copy 18 s old, and passed again after unrelated changes had shifted the random stream. Its link carries 35 KB/s, a seventh of what the guarantees ask for.
+Over seeds 0 to 14 the oldest copy exceeded 15 s three times, on the same seeds both before the scheduler and with it: 38, 18 and 17 s, and 45, 19 and 19 s. So this is no regression, but the test passes by its seed.

@@ -75,3 +75,46 @@ Each row adds to the one above. The runs at 50 ms after the first had no crashes
 - **I expected most from the third change,** since a third of the copies are the owners'. It is the most that "a leader's weights travel once" could gain in such a search, and it gained nothing that one run can show. By the time a leader reaches its owner, the owner's island is mostly better.
 - **The pushes now exceed 40 KB/s** on peers that make over three large results a second. That is on purpose: it buys an eighth of the time at 0.8 s and half at 50 ms, for no waste that shows. The rule that was kept allows half as many as the runs above, and goes by the narrowest peer.
 - **Leaders are held only while the wide island breeds most children.** All peers then draw from the same parents, so none has much more than its share of the best. Otherwise one peer may have them all, and lists would be inexact meanwhile. The rule that was kept also sends them in rounds, since in a steep climb each new result is among a peer's best.
+
+## The second table
+
+On `6f08ecdc`, with the rules that were kept. An evaluator also [no longer waits a round](waste-under-crashes.md) for its peer's first copy. The runs were in turn on a new cluster: 0.8 s, 50 ms, 0.5.0, 0.8 s, 50 ms.
+
+| Seconds | 0.5.0 | 0.8 s, two runs | Its limit | 50 ms, two runs | Its limit |
+|---|---|---|---|---|---|
+| **A client reads 375,** on half of the machines | 136.8 | **29.8; 31.8** | 22.3 | **4.7; 5.5** | 1.4 |
+| 300 is found | | | 74 | 14.4; 14.5 | 4.6 |
+
+| Phase of the first run at 0.8 s, s | Half | 90% | Last |
+|---|---|---|---|
+| Launch until the peer listens | 2.83 | 3.60 | 4.29 |
+| Start until a first evaluation | 0.10 | 0.15 | 0.19 |
+| Start until a first bred child | 0.71 | 0.89 | 1.10 |
+| Start until 375 is found | | | 27.3 |
+| From then until its child begins | 0.19 | 0.39 | 0.66 |
+| From then until a client reads it | 2.51 | 2.99 | 3.19 |
+| Stop until done | 1.39 | 1.53 | 1.65 |
+| Stop until finished | 4.11 | 4.11 | 4.12 |
+
+| The first 30 s of the first runs, % of the cores | 0.5.0 | 0.8 s | 50 ms |
+|---|---|---|---|
+| **Goodput** | 95.3 | **93.7** | **81.5** |
+| The same, after 30 s | 96.6 | 94.2 | |
+| Repeats | 0.0 | 0.3 | 0.0 |
+| The peers' loops | 1.1 | 1.6 | 5.7 |
+| Their other threads | 0.3 | 0.5 | 2.0 |
+| Kernel threads and interrupts | 0.6 | 0.7 | 2.0 |
+| Idle | 0.3 | 0.6 | 2.3 |
+| The rig | 2.5 | 2.4 | 6.0 |
+| A child's better parent had been outdone for, s: half; 90% | 10.5; 21.7 | 0.10; 0.67 | 0.13; 0.38 |
+| Reads of `best` in the whole run, ms: half; 99% | 15; 58 | 16; 127 | 73; 464 |
+
+So the lab's job is 4.4 times as quick as in 0.5.0, and within 1.4 times its limit. It pays two points of goodput for that, and the slowest reads take twice as long.
+
+`status` gave a recent goodput of 98.9% where the table has 94.2. It times evaluations by the wall clock, by which the log gives 98.8. It cannot see that an evaluation was off its core for 4.6% of the time.
+
+## What stands in the way
+
+- **At 0.8 s, 8.5 s are over the limit.** About 1.5 s are the listing beyond the repeat itself, which waits for the hub's round of 0.8 s and then for the leader's write. About 1.7 s are the missing goodput, of which the rig has two fifths. The rest is stale parents: with no weights, and so with 28 pushes a second, 375 was found 3.5 s sooner.
+- **Goodput misses its aim of 98%.** Without the rig it would be 96.7. The loop has no hot spot: in a profile, no function of ours had over 8% of the samples with its callees, and 45% were in the event loop's native code.
+- **At 50 ms the answer takes 3.6 times the limit.** A parent is 0.13 s out of date, which is nearly three evaluations. A push takes two hops of 25 KB through loops that share their cores with eight evaluators. Only fresher news would help, and it is bounded by 80 pushes a second, of 10,000 results.
