@@ -751,3 +751,5 @@ A `recover` completed that very proposal 43 s afterwards, as it must, since it m
 `test_excuses.py` plants three finishes that it still refuses. That change has had no second reader.
 
 `timeline` of `test_alarms.py`, the churn of `test_goodput.py` and `rows_of` of `ring/test_breeders.py` moved to fixtures, with the same values.
+
+The stand-ins of `test_hosting`, `test_updated_code` and `test_old_code` gained a cost, a pool of breeders and a run's id, which the code under test now reads. No assertion changed.

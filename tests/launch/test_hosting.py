@@ -38,7 +38,7 @@ def test_an_absent_member_is_waited_for_and_the_remedy_is_named(tmp_path, monkey
         clock.monotonic = lambda: seconds
         fields = {"epoch": 1, "state": "running", "stop_reason": None, "obstacles": [], "absent": [1], "margin": margin}
         fields |= {"evaluations_since_improvement": 5, "stop": StopRules(6, 6, 6, 6, 6)}
-        fields |= {"peers": 3, "evaluations": 5, "elapsed_s": 5, "winner": None}
+        fields |= {"peers": 3, "evaluations": 5, "elapsed_s": 5, "winner": None, "cost": 0}
         host.look(client, SimpleNamespace(**fields | news), *[wanted] * bool(wanted))
         return [name for name, _, _ in client.method_calls if name in ("retire", "recover")]
 

@@ -59,7 +59,7 @@ def test_a_live_ring_is_asked_which_code_it_runs(ring, monkeypatch):
     run = load_run(ring / "run.toml")
     uses = {0: SimpleNamespace(snapshot=run.snapshot, serial=0), 1: SimpleNamespace(snapshot="later", serial=7)}
     monkeypatch.setattr(present_code, "Uptake", lambda _: SimpleNamespace(uses=uses))
-    client = SimpleNamespace(in_use=lambda: run)
+    client = SimpleNamespace(in_use=lambda: run, this_peer=lambda: None, run_id=run.run_id)
     target = SimpleNamespace(backup=None, folder_to_read=lambda: None, connect=lambda *_, **__: nullcontext(client))
     with pytest.raises(InvalidInput, match="before an `evoring update`"):
         present_code.with_present_code(run, None, target, (), [])
