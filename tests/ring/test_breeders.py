@@ -9,9 +9,13 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.cli.words import one_line
-from tests.ring.fixtures.breeders import rows_of
+from evoring.model.costs import PER_UNIT
+from evoring.model.files import load_run_as_written, write_run
+from evoring.results.backup.folder import Backup
+from tests.ring.fixtures.breeders import rows_of, search_in
 from tests.ring.harness import PATIENCE_S, Ring, ask, evoring, until
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "programs"
@@ -161,3 +165,25 @@ def test_async_calls_share_a_loop_and_no_fault_of_one_ends_the_search(tmp_path):
     }
     assert (best.cost, best.notes) == (1.25, {"list": [1, None]})
     assert status.cost >= 1.25 * status.evaluations - 1
+
+
+@pytest.mark.parametrize("more", [0, 20])
+def test_a_restored_run_evaluates_the_children_that_it_has_paid_for(tmp_path, launch, more):
+    """Even if they have taken the last of the budget."""
+    ring, again = tmp_path / "ring", tmp_path / "again"
+    launcher = launch("run", search_in(tmp_path, "return evoring.Child(rng.random(), cost=1)"), "--peers", 1, dir=ring)
+    until(lambda: launcher.ask(0, lambda client: client.status().cost), "a paid child")
+    evoring("stop", "--dir", ring, "--wait", 60)
+    assert launcher.process.wait(90) == 0
+    evoring("backup", "--dir", ring, "--out", tmp_path / "backup")
+    evoring("restore", tmp_path / "backup", "--dir", again)
+    spent = Backup.open(tmp_path / "backup").seal.progress.totals.cost / PER_UNIT
+    run = load_run_as_written(again / "run.toml")
+    (again / "run.toml").unlink()
+    write_run(replace(run, stop=replace(run.stop, cost=(budget := spent + more))), again / "run.toml")
+    launcher = launch("run", "--peers", 1, "--keep-serving", dir=again)
+    until(lambda: launcher.ask(0, lambda client: client.status().cost), "the restored cost")
+    until(lambda: ask("status", "--dir", again)["state"] == "finished", "the finish")
+    paid = [row for row in rows_of(tmp_path, "--dir", again) if float(row["cost"])]
+    assert sum(float(row["cost"]) for row in paid) == budget == ask("status", "--dir", again)["cost"]
+    assert all(row["fitness"] and row["parents"] for row in paid)

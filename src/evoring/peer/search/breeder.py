@@ -122,8 +122,11 @@ class Breeder:
 
     @property
     def paid(self) -> int:
-        """The children that have been paid for, or are being."""
-        if not (self.calls.most or self._state.cost or self.calls.are_running):
+        """The children that have been paid for, or are being. A restore may yet bring some, which counts as one."""
+        is_restored = self._ctx.run.fork.restores and self._ctx.run.stop.cost
+        if is_restored and self._state.owes_imports():
+            return 1
+        if not (self.calls.most or self._state.cost or self.calls.are_running or is_restored):
             return 0
         return len(self.calls.open) + self.calls.earlier + len(receipts_of(list(self._state.children.values())))
 

@@ -64,6 +64,7 @@ class State:
         self.is_restored = False
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.is_importing = False
+        self.owes_imports: Callable[[], bool] = lambda: False  # whether the ring does
         self.old_leaders: set[Rank] = set()  # that the imported parts name, and that this run's index has yet to get
         self.clock: Callable[[], tuple[int, int]] = lambda: (0, 0)
         self.on_old_leaders: Callable[[], None] = lambda: None  # told when some are adopted

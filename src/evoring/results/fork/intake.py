@@ -19,6 +19,7 @@ from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
 from evoring.peer.archive.store import label_of
 from evoring.peer.consensus.owed import Imports
 from evoring.peer.consensus.run_state import RunState
+from evoring.peer.island_replication.manifest import Waiting
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.node import Node
@@ -31,7 +32,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST, Coverage, Label, Lack, Rank
 from evoring.peer.waiting import until
 from evoring.peer.winner.contest import Contest
-from evoring.results.seal.seal import Seal
+from evoring.results.seal.seal import PaidChild, Seal
 
 LOOK_S = 0.1
 RETRY_S = 2.0
@@ -84,6 +85,7 @@ class Intake:
         self._submitted: dict[bytes, None] = {}
         node.register.listeners += [self._changed.set, self._heed_a_stop, self._hold_the_finish]
         node.outbox.to_import = lambda: () if node.register.puts_imports_off else node.state.old_leaders | self.expected
+        node.state.owes_imports = lambda: node.register.owes_imports
         node.state.on_old_leaders = self._on_old_leaders
         node.ctx.rpc.serve(Inherit, self._on_inherit)
         node.ctx.rpc.serve(HasMember, lambda request, _: request.id in node.state.islands)
@@ -284,6 +286,14 @@ class Intake:
         async with at_hand(self.ctx, old):
             await self._send_home(old, homes, is_listable=False)
         return "added"
+
+    def add_paid_child(self, paid: PaidChild, parents: tuple[Record, ...], is_shared: bool) -> None:
+        """It waits like an adopted child, so its cost is not counted again. Others may add one that `is_shared`."""
+        state = self._node.state
+        if paid.id not in state.children and paid.id not in state.islands:
+            waiting = Waiting(0, paid.id, paid.structure, (), paid.island, receipt=paid.receipt)
+            state.inherited.append(state.add_child(waiting, parents))
+            state.inherited[-1].is_adopted = is_shared
 
     @contextlib.asynccontextmanager
     async def with_bundles(

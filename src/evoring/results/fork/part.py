@@ -22,7 +22,7 @@ from evoring.peer.island_replication.manifest import Stamp, Trace
 from evoring.peer.membership import peerset
 from evoring.peer.storage.archive import Retention
 from evoring.results.seal.merge import Merge
-from evoring.results.seal.seal import Seal, Sealed
+from evoring.results.seal.seal import PaidChild, Seal, Sealed
 from evoring.results.seal.together import Together
 from evoring.system.bundles.format import BUNDLES
 
@@ -82,6 +82,17 @@ class Part:
     @property
     def digest(self) -> bytes:
         return hashlib.blake2b(b"".join(item.id for item in self.items), digest_size=4).digest()
+
+    def paid_children(self) -> list[PaidChild]:
+        """Each is in one part. Another peer's copy may be old, so it counts only if the owner is left out."""
+        owners = {self.id, *self._fork.without}
+        found = {
+            child.id: child
+            for each in self.seal.islands
+            for child in each.paid
+            if (each.owner in owners if self.has_copies else zlib.crc32(child.id) % PARTS_OF_A_BACKUP == self.id)
+        }
+        return [child for id, child in found.items() if id not in self._parents]  # or else it has been evaluated
 
     def facts(self) -> Imports:
         """What its seal says of the whole old run."""
@@ -176,6 +187,11 @@ class Part:
         refs = [self._parents[id] for id in record.open().parents if id in self._parents]
         return record, *(parent for ref in refs for parent in self.source.records([ref]))
 
+    def parents_of(self, child: PaidChild) -> list[Record]:
+        """Those that this part has, unless they are dropped."""
+        found = (each for ref in child.parents if ref in self.seal.results for each in self.source.records([ref]))
+        return [each for each in found if not self.is_dropped(each)]
+
     def probes(self, snapshot: str) -> list[tuple[Record, ...]]:
         """A few results that should come out the same under that snapshot, so with all their parents if possible."""
         complete: list[tuple[Record, ...]] = []
@@ -241,4 +257,6 @@ def _items(seal: Seal, first: int) -> list[Item]:
 
     elites = (ref for ref in seal.elites()[1].values() if ref)
     outdone = [Item((ref,), is_outdone=True) for ref in elites if standing[ref] < standing[refs[ref[:ID_BYTES]][0]]]
-    return sorted([*map(item, refs), *outdone], key=turn)
+    listed = (ref for ref, each in seal.results.items() if each.is_listable or each.retention or each.is_doubted)
+    due = {*homes, *(ref[:ID_BYTES] for ref in listed)}  # any other is only the parent of a paid child
+    return sorted([*(item(id) for id in refs if id in due), *outdone], key=turn)

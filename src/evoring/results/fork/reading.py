@@ -77,6 +77,7 @@ class Reader:
                 raise error
             intake.progress[name] = len(waiting) + len(under_way) + 1, digest
         await self._take_history(part)
+        await self._take_paid_children(part)
         return self._counts
 
     def _may_keep(self, part: Part) -> bool:
@@ -158,6 +159,19 @@ class Reader:
         self._counts["kept"] += is_kept and outcome != "known"
         if outcome == "failed" and self._run.fork.restores and (worse := item.refs[1:]):  # one may be acknowledged
             await self._take_or_raise(part, item._replace(refs=worse))
+
+    async def _take_paid_children(self, part: Part) -> None:
+        """They come last and all at once, so that the commit which has them also says that the part is done."""
+        async with AsyncExitStack() as held:
+            families = []
+            for child in part.paid_children():
+                read = (
+                    await self._source.call(functools.partial(part.parents_of, child)) if self._may_keep(part) else []
+                )
+                parents = await held.enter_async_context(self._with_bundles(part, read))
+                families.append((child, parents if len(parents) == len(child.parents) else ()))
+            for child, parents in families:
+                self._intake.add_paid_child(child, parents, is_shared=part.has_copies)
 
     async def _take_history(self, part: Part) -> None:
         """A restored run goes on with the old counts, so it takes the files as they are. A fork takes only the rows."""

@@ -30,7 +30,7 @@ from evoring.peer.replication.history import COPIES as HISTORY_COPIES
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
 from evoring.peer.winner.contest import Contest, later
-from evoring.results.seal.seal import Board, Islands, Listed, Seal, elites_among
+from evoring.results.seal.seal import Board, Islands, Listed, PaidChild, Seal, elites_among
 
 
 class Merge:
@@ -48,6 +48,7 @@ class Merge:
         self._generation: Record | None = None
         self._leaders: set[Label] = set()
         self._spooled: set[bytes] = set()  # refs
+        self._ended: set[bytes] = set()  # the ids of all spooled outcomes
         self._losers: list[Rank] = []  # spooled without their weights
 
     @property
@@ -107,6 +108,7 @@ class Merge:
     def add_unsaved(self, made: Iterable[Spooled]) -> None:
         """Their results count as those of an outbox."""
         for each in made:
+            self._ended.add(each.id)
             if isinstance(record := each.outcome, Record):
                 known = self.held.get(record.ref) or Listed(record.fitness, len(record.body))
                 self.held[record.ref] = replace(known, traits=elites.pack(record.traits))
@@ -142,7 +144,7 @@ class Merge:
         line = (at for at in self._agreed if at is None or config.descends_from(self._configs[at]) is not False)
         floor = max((self._floor_under(version, config, run) for version in line), default=Floor())
         versions = self.versions()
-        islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
+        islands = [_islands(owner, each, self._run.islands.population, self._ended) for owner, each in versions]
         read, unread, may_lack_leaders = self._unread(members, run.archive.copies)
         missing = len(unread) - sum(disk.peer is None and disk.is_sound for disk in self._disks.values())
         unsent = {ref for _, each in versions for ref in each.unsent()}
@@ -229,6 +231,7 @@ class Merge:
     ) -> dict[bytes, Listed]:
         """A leader whose entries are lost or not yet written is taken from an island or an outbox."""
         members = {ref for each in islands for refs in (*each.members, each.lineage_bests) for ref in refs}
+        members.update(ref for each in islands for child in each.paid for ref in child.parents)
         indexed, outboxes, results = {each[:2]: each.retention for each in leaders}, set(unsent), {}
         pinned = {ref[:ID_BYTES] for ref, each in self.held.items() if (each.retention or 0) > Retention.LEADER}
         for ref, each in self.held.items():
@@ -288,7 +291,7 @@ def _own_stamps(disk: Inventory) -> list[Stamp]:
     return [manifest.head.stamp for owner, manifest in disk.states if owner == disk.peer]
 
 
-def _islands(owner: int, manifest: Manifest, usual_population: int) -> Islands:
+def _islands(owner: int, manifest: Manifest, usual_population: int, ended: Container[bytes]) -> Islands:
     refs, population = manifest.members(), manifest.head.population or usual_population
     members = [
         [ref for ref in refs[start : start + population] if ref != EMPTY_SLOT]
@@ -299,4 +302,8 @@ def _islands(owner: int, manifest: Manifest, usual_population: int) -> Islands:
         members += [[] for _ in range(len(members), island + 1)]
         members[island] += [ref] * (ref not in present)
     bests = [*manifest.head.lineage_bests, *aside.away(aside.bests)]
-    return Islands(owner, members, bests, [*manifest.head.borrowed, *aside.gone])
+    waiting = (each for each in manifest.head.waiting if each.id not in ended)
+    paid = [
+        PaidChild(each.id, each.structure, each.parents, each.island, each.receipt) for each in waiting if each.receipt
+    ]
+    return Islands(owner, members, bests, [*manifest.head.borrowed, *aside.gone], paid)

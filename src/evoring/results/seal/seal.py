@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.model.candidate import ID_BYTES
+from evoring.model.costs import Receipt
 from evoring.model.elites import Elites
 from evoring.model.gaps import Count
 from evoring.model.history import Store
@@ -41,10 +42,20 @@ class Listed(msgspec.Struct, array_like=True, frozen=True, gc=False):
     is_doubted: bool = False  # its check was cut short, so its score is never kept
     snapshot: str | None = None  # that scored it; None until its record has been read
     traits: bytes = b""  # packed; it may be empty for a result that is no leader
-    is_listable: bool = True  # or else it is only a migrant, which may have left its finder before its repeat
+    is_listable: bool = True  # or else it is only for breeding, like a migrant, which may have had no repeat
 
     def label(self, ref: bytes, sign: float) -> Label:
         return Label(self.fitness * sign + 0.0, ref[:ID_BYTES], 0, self.retention or Retention.LEADER, self.traits)
+
+
+class PaidChild(msgspec.Struct, frozen=True):
+    """One that waits for an evaluator. The counts have its cost, and the history has no row for it yet."""
+
+    id: bytes
+    structure: bytes
+    parents: tuple[bytes, ...]  # refs
+    island: int
+    receipt: Receipt
 
 
 class Islands(msgspec.Struct, frozen=True):
@@ -54,6 +65,7 @@ class Islands(msgspec.Struct, frozen=True):
     members: list[list[bytes]]  # refs, by island
     lineage_bests: list[bytes]
     borrowed: list[bytes] = []  # whose large weights are not copied with these islands: migrants, or they are gone
+    paid: list[PaidChild] = []
 
 
 class Progress(msgspec.Struct, frozen=True):
