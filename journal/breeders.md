@@ -85,6 +85,18 @@ A port from the manual alone ran on four machines in network namespaces. The rin
 - **A leaver knew of new rows by its count of evaluations,** so a last row with the purpose `breed` stayed on its disk. With only the first fix, 9 of 10 simulated drains lacked 1 to 4 rows. With both, none of the 10 differed. One of 10 leavers with 7 s to go still counted one cost that got no row, for a cause that was not found.
 - **A child that fails just before a kill is tried again,** and both rows had its cost. The second now has none.
 
+## In a backup
+
+A backup first left out the children that wait. A restored run counted the cost of 25 of 293 calls, and never evaluated them. Every inventory already had them in its saved states, so the seal now lists them with their receipts, and their parents among its results.
+
+- **An import adds them as waiting children, as an heir does.** A submit would also evaluate them, but has no receipt, joins no island and is not saved. Neither way spends again, since a cost counts when `breed` answers.
+- **They come last in their part,** so that one commit has them and says that the part is done.
+- **A fork of folders takes only each owner's own.** A copy may be older, and name children that have been evaluated since.
+- **Parents are not owed.** One may be a migrant whose weights nobody keeps. The child is then evaluated without parents, as it is in a fork that scores everything again.
+- **A restore whose cost is spent must wait for them.** The first sharing comes before the import, and would end the run. So while imports are owed, each peer reports one paid child.
+
+A live backup reads the counts before the last saved states, so the restored sum lacks the calls that ended in between.
+
 ## Left open
 
 - `random`, and the children of `seed_from`'s seeds, run on the evaluators even if they call a model.
