@@ -6,7 +6,7 @@ from evoring.model.search import StopRules
 from evoring.peer.ports import History
 from evoring.proving.faults import Drain
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_breeders import Model, play
+from tests.peer.fixtures.breeders import Model, play
 from tests.ring.fixtures.breeders import search_in
 from tests.ring.harness import evoring
 

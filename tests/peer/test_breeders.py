@@ -6,62 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 import evoring
-from evoring.model.costs import PER_UNIT, Receipt
-from evoring.model.search import IslandSettings, ProblemSettings, StopRules
+from evoring.model.costs import Receipt
+from evoring.model.search import StopRules
 from evoring.peer.ports import History
 from evoring.peer.search.islands import WIDE
 from evoring.proving.faults import Choice, Churn, Continue, Drain, Kill, Partition, PowerLoss, Stop, Terminate
 from evoring.proving.history import Evaluation
-from evoring.proving.workload import Shape
-from tests.peer.watched import calm, events, evolving, watch
-
-
-class Model:
-    """It keeps the bill. A structure is its call's number, and how it fares."""
-
-    def __init__(self, price=lambda rng: 1.0, repeats=0.0, broken=0.0, refused=0.0, unusable=0.0, per_evaluation=0.0):
-        self.price, self.per_evaluation = price, per_evaluation
-        self.repeats, self.broken, self.refused, self.unusable = repeats, broken, refused, unusable
-        self.bill, self.new, self.evaluated, self.seen, self.notes = [], set(), set(), [], []
-
-    def random(self, rng):
-        return [0, True]
-
-    def breed(self, parents, rng):
-        if rng.random() < self.refused:
-            raise evoring.RateLimited(rng.choice([None, 2.0]))
-        self.bill.append(cost := self.price(rng))
-        self.notes += [(each.structure[0], each.notes, each.cost) for each in parents]
-        if rng.random() < self.unusable:
-            if rng.random() < 0.5:
-                raise evoring.Infeasible("no code", cost=cost)
-            return evoring.Child([0, True], {"no JSON": object()}, cost)
-        if rng.random() < self.repeats:
-            return evoring.Child(parents[0].structure, cost=cost)
-        self.new.add(number := len(self.bill))
-        return evoring.Child([number, rng.random() >= self.broken], {"call": number}, cost)
-
-    def evaluate(self, structure, parents):
-        number, works = structure
-        self.evaluated.add(number)
-        if not works:
-            raise ValueError(f"program {number} is broken")
-        return evoring.Result(float(number * 7919 % 997), cost=self.per_evaluation)
-
-
-def play(model, stop, duration_s, faults=(), peers=4, breeders=16, slots=2, niches=(), cost_s=1.0, look=len):
-    """Gives the run, and the ring's cost as each peer last knew it."""
-    scenario = calm(peers, IslandSettings(2, 10), stop=stop, workload=Shape(cost_s=cost_s), duration_s=duration_s)
-    search = replace(scenario.search, problem=ProblemSettings(breeders=breeders, niches=niches))
-    scenario = replace(scenario, search=search, ring=replace(scenario.ring, evaluators=slots), faults=faults)
-    costs = {}
-
-    def note(stage, machines):
-        look(evolving(machines).values())
-        costs.clear()
-        costs.update({id: node.progress_reporter.cost / PER_UNIT for id, node in evolving(machines).items()})
-
-    return watch(scenario, note, 0.25, model), set(costs.values())
+from tests.peer.fixtures.breeders import Model, play
+from tests.peer.watched import events
 
 
 def reasons(run):
