@@ -113,3 +113,49 @@ One more run ended in an error of the script, and left no record.
 - Slow or damaged disks, and the loss of unsynced writes. A killed process leaves the page cache intact.
 - `minimize`, `join`, forks, upgrades, `recover`, the standing order, private files and the dashboard.
 - Evaluations of over a few seconds, rings of hundreds, runs of hours, and every target of speed.
+
+## The wide island, breeders and the distribution
+
+A later check, again by a model that wrote none of the ring, used these parts together with zones, large files and backups.
+**38 records hold 129,695 requests and 276 faults. Nothing was lost that the promises cover, and no score or weights were wrong.** On full cores `top` was up to 15 s behind, and the goodput in `status` up to 11.5 points too high.
+
+| Peer code as of | Seeds | Records | Requests | Faults | Evaluations | Restores |
+|---|---|---|---|---|---|---|
+| "Let the model take two further steps after a whole generation, and keep the islands' queue short beside it", and "Say no more than those runs show" | 21 to 41 | 21 | 85,220 | 173 | 145,422 | 20 |
+| "Hurry that proof only for small results" | 51 to 69 | 17 | 44,475 | 103 | 78,285 | 11 |
+
+Rings began with 5 to 12 peers of 1 to 4 evaluators, in three zones in all but one record. Evaluations **slept** for 0.02 to 0.5 s. Up to four rings shared 4 cores, on a machine of 32 whose load was 15 to 220.
+Of the faults, 71 were kills or crash loops, 11 power cuts, 18 wipes of a disk or zone, 15 old disks, 63 partitions, 10 pauses and 5 links narrowed to 20 Mbit/s. The rest were stops, budgets, changes of members or settings, a full disk, and functions that hung or slowed.
+
+| Records | Search |
+|---|---|
+| 11 | The wide island, with 25 KB of weights and 5 to 100 leaders. It gained steadily, or in bursts with plateaus between, where a lost leader stays missing |
+| 8 | Breeders, ending by `stop.cost`. In five, a kill hit only the peer's own process |
+| 7 | OpenAI-ES on 6,000 numbers; once CMA-ES on 40 |
+| 5 | Results with 1.5 MB of files |
+| 5 | Peers whose function hung, or ran eight times slower, for 19 s |
+| 2 | Archives of 6,000 and 10,000 leaders, listed in pages |
+
+The script extends that of 0.4.0, so it lacks the checks of flukes and winners above. Its 32 planted falsehoods were caught again, and each of 22 new checks caught one. Two plants were missed in records that had no case for their check.
+
+| Promise | Cases in the last 17 records | Result |
+|---|---|---|
+| P1, P3, P4 | 11,166 reads of acknowledged entries; 45,495 lists and rows; 16,541 reads of the best | Held |
+| P8: the exact ranks are true | 4,768 lists, 61 reads at a finish | Held, but for three lists of seed 69. They lacked results of a peer that had just joined, and counted one peer as `unreachable`, which P8 allows |
+| P8: at most 5 s behind, from 10 s after a fault | 2,055 lists | Missed in five records; see below. Of all others, the worst was 4.8 s |
+| The leading 16 lineages | 810 | Held |
+| Costs | 605 statuses, 26 checks of histories | No sum was above the function's bill. Over all records, eight ends with no fault near were 0.7 to 1.7 above `stop.cost`, where a child cost 1.2. One through partitions was 5% above |
+| Paid children are evaluated | 4 ends | Held. Over all records, 20 of 21,419 were not, each made just before a kill or a lost disk |
+| One distribution, which no fault sets back by over about 15 s | 479 samples of a peer's median score | Held |
+| A restore has what was acknowledged, the backup's history and cost, and its distribution | 11 restores | Held. In one, the first 30 or so samples were drawn at the start, before the distribution arrived |
+| No sound peer is called stuck or slow | 3,359 statuses | Held |
+
+### What fell short
+
+- **`top` lagged on full cores.** It was 8.6 to 10.5 s behind in four records of OpenAI-ES, and said so in `exact_to`. The first guess was that only the wide island holds leaders back. But a wide island that ran beside the last one, at a load of 220, was 15 s behind, so overload is enough to explain it. No record was made on idle cores. In two more records, under 90% of the lists were wholly exact.
+- **Goodput is too high when evaluations are quick and cores are full.** It was above the function's log by 0.4 to 1.9 points at 0.2 s, by 1.4 to 2.6 with files at 0.5 s, by 3.3 to 5.1 at 30 to 50 ms, and by 7 to 11.5 with OpenAI-ES at 50 ms. Those are of runs with no earlier finish. An evaluation's time includes up to 50 ms after the function returns, and the making of a sample's weights. The share of each was not measured.
+- **Three of nine hangs and slowdowns were not named within their 19 s.** The others took 6 to 14 s. One peer was mostly evaluating submits, which are not timed, and was named at its fifth child. One had made only 15 evaluations. One hang followed a slow spell on another peer, which raises the limit.
+- **Many backups of a gaining search have no exact rank,** since a record is waiting for its repeat. Their restores ended exact.
+
+Other flags came from the script: it wrote logs into the project, took equal scores for one id, charged for failed evaluations, asked for too large a `k`, and restored a noisy run with another variable.
+Not checked: the targets of speed, `Command`, batches, rate limits, fleets, forks, damaged disks, unsynced writes, and rings of over 12 founders.
