@@ -157,5 +157,8 @@ The script extends that of 0.4.0, so it lacks the checks of flukes and winners a
 - **Three of nine hangs and slowdowns were not named within their 19 s.** The others took 6 to 14 s. One peer was mostly evaluating submits, which are not timed, and was named at its fifth child. One had made only 15 evaluations. One hang followed a slow spell on another peer, which raises the limit.
 - **Many backups of a gaining search have no exact rank,** since a record is waiting for its repeat. Their restores ended exact.
 
+Two more records, which are in no count above, followed "Keep the paid children that wait in a backup, and evaluate them after an import". One had breeders, four faults and a restore, in 1,618 requests: nothing was lost or wrong, and `top` was up to 7.5 s behind at a load of over 60. It did not check that the restore has those children.
+The other had OpenAI-ES and no fault, as the load fell to 55. `top` was at most 3.4 s behind, but the goodput was still 9 to 11 points too high.
+
 Other flags came from the script: it wrote logs into the project, took equal scores for one id, charged for failed evaluations, asked for too large a `k`, and restored a noisy run with another variable.
 Not checked: the targets of speed, `Command`, batches, rate limits, fleets, forks, damaged disks, unsynced writes, and rings of over 12 founders.
