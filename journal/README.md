@@ -140,6 +140,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Breeders](breeders.md), [the budget of cost](cost-budget.md) | One process that outlives the peer, paced by Little's law; money shared out as children at the dearest price |
 | | [Search quality](search-quality.md) | The policy's rules, and every target for the search with its result |
 | | [Migration](migration.md) | The first policy: selection, draws and sheltered islands |
+| | [The wide island on real flights](wide-island-on-flights.md) | Sooner than 0.5.0, but not twice; the random start costs most, and fewer founders pay best without it |
 | | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, a charge for each input, and an average that is trained afresh |
 | | [Pitch's kernel](pitch-kernel.md) | One small module in C, with the same bits on every processor |
 | | [Small networks](small-networks.md) | Children are cut down to `max_weights`; a front of sizes costs its best network 1% to 3% in validation error |

@@ -171,4 +171,4 @@ On the same 21 fresh seeds, `formula` had a median of **492 s**, with 5 misses. 
 On [600 real cores](where-the-time-goes.md) the loss was 275.7 after 290 s. The wide island still had 99% of the children, and its parents were the best there were, but only one child in a thousand gained.
 The central search needs 144 to 303 s, and misses too if it keeps only 4 members. So this row depends on which hill the first minute chose.
 
-Not measured: a plateau of hours.
+The pitch search has [an entry of its own](wide-island-on-flights.md). Not measured: a plateau of hours.
