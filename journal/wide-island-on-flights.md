@@ -66,7 +66,19 @@ The histories suggest why. A pitch child trains up to four times as long as its 
 
 So few sets of inputs get a longer training. No run has tested that this is the cause. It also accounts for the new version making under half as many children with the defaults, which first looked like a slower evaluation. The same 48 networks took about the same CPU time in both versions.
 
+## With fewer founders, and no wide island
+
+These have `{"founders": 8, "wide": false}`. They ran on a third machine, with no control beside them, and its host held the cores back for 2% to 4% of the time.
+
+| Validation at 5 s | 10 | 20 | 40 | End | Seconds to the target; test error then | Final fitness; inputs | Final test error: the best; the average |
+|---|---|---|---|---|---|---|---|
+| 0.5276 | 0.5243 | 0.5204 | 0.5122 | 0.5145 | 36; 0.361 | 0.194; 5 | 0.374; 0.354 |
+| 0.5285 | 0.5166 | 0.5190 | 0.5097 | 0.5097 | 11; 0.366 | 0.192; 9 | 0.364; 0.352 |
+| 0.5239 | 0.5148 | 0.5077 | 0.5139 | 0.5087 | 20; 0.361 | 0.192; 9 | 0.364; 0.355 |
+
+All three meet the target, with averages as good as the defaults give in twice the time. We expected them to match 0.5.0 with 8 founders. They are slower, and their best networks are worse, which is not traced and may be chance or the machine.
+
 ## The decision
 
-No default has changed. Fewer founders alone would meet the target for time, and seem to cost 1.5% in the average's test error.
-The next run should be 8 founders with `wide = false`, which ought to match the control. After that, try a start that is counted for the whole ring, and a wide island that waits until the cheap rounds are over. Both need other flights, and ten rows ahead.
+No default has changed. Fewer founders alone meet the target for time in the median, and seem to cost 1.5% in the average's test error. With the wide island off as well, that cost did not show, so this pair is the best candidate for pitch's default.
+It should first run in turn with 0.5.0, on other flights and ten rows ahead. Also untried are a start that is counted for the whole ring, and a wide island that waits until the cheap rounds are over.
