@@ -753,3 +753,5 @@ A `recover` completed that very proposal 43 s afterwards, as it must, since it m
 `timeline` of `test_alarms.py`, the churn of `test_goodput.py` and `rows_of` of `ring/test_breeders.py` moved to fixtures, with the same values.
 
 The stand-ins of `test_hosting`, `test_updated_code` and `test_old_code` gained a cost, a pool of breeders and a run's id, which the code under test now reads. No assertion changed.
+
+`test_a_ring_needs_no_recovery_though_one_epoch_takes_the_whole_notice` began to pass once less work piled up on a full core. At 20 times the usual costs, four seeds of four need no recovery, and at 26 times all four do. So its old case is now in the suite, and the known issue has the slower core. A wrapper in `test_fork_of_absent_volumes` now passes keywords on.

@@ -7,7 +7,7 @@ from tests.peer.fixtures.notice_on_starved_cores import GRACE_S, STARVED, wave
 
 @known("the leavers exit before the epoch that takes their votes is complete")
 def test_a_ring_needs_no_recovery_though_one_epoch_takes_the_whole_notice(monkeypatch):
-    _, recoveries = wave(monkeypatch, 20, must_pass=False)  # such a core may also refuse the audit's reads
+    _, recoveries = wave(monkeypatch, 26, must_pass=False)  # such a core may also refuse the audit's reads
     demand(not recoveries, recoveries)
 
 

@@ -34,3 +34,7 @@ def test_those_that_stay_may_retire_the_resigned_but_not_finish_without_them():
     assert not config.may_retire_others(peerset.of(range(12)))
     for other in (Leaving.NO, Leaving.DRAINED):
         assert not config.changed(range(9), leaving=other).may_retire_others(config.staying)
+
+
+def test_a_ring_needs_no_recovery_on_a_core_that_is_twenty_times_as_slow(monkeypatch):
+    assert not wave(monkeypatch, 20, must_pass=False)[1]  # such a core may refuse the audit's reads

@@ -75,10 +75,10 @@ def test_a_backup_of_such_a_folder_says_that_it_lacks_the_history(old, tmp_path)
     ("owner", "read"), [(Backup, "damaged"), (writer, "paths_in"), (writer.Writer, "_reuse"), (writer, "_backups_of")]
 )
 def test_a_backup_whose_own_volume_is_away_for_a_moment_keeps_its_files(old, tmp_path, monkeypatch, owner, read):
-    def while_away(*arguments):
+    def while_away(*arguments, **options):
         backup.rename(away := tmp_path / "away")
         try:
-            return plain(*arguments)
+            return plain(*arguments, **options)
         finally:
             away.rename(backup)
 

@@ -28,7 +28,7 @@ from evoring.model.search import Contacts, Run
 from evoring.model.syncing import sync_name
 from evoring.web.project import word_name
 
-LOOK_S, LOOKS_AN_ASKING = 1.0, 4
+LOOK_S = 4.0  # each look is a call to what may be a file server
 ANSWER_S = 3.0
 ASKED = 3
 QUIET_S = 30.0
@@ -74,7 +74,7 @@ def advance(folder: RingFolder, report: Callable[[str], None], waits: bool) -> N
         if time.monotonic() > tell_at:
             tell_at = float("inf")
             report(f"the run has been rescored, and goes on once all peers in {folder.path} have stopped")
-        time.sleep(LOOK_S / 4)
+        time.sleep(0.25)
 
 
 def fork_in_place(folder: RingFolder, new: Run) -> None:
@@ -113,11 +113,10 @@ def watching(
     """Has the supervisor give way once this machine has the word, and all that the next run needs."""
 
     def watch(run: Run) -> None:
-        looks, told = 0, ""
+        told = ""
         while run.operator and not ended.wait(LOOK_S):
             try:
-                if not (looks := (looks + 1) % LOOKS_AN_ASKING):
-                    _ask(run, [*supervisor.loaded_addresses().values()], [*seeds, *folder.contacts().http])
+                _ask(run, [*supervisor.loaded_addresses().values()], [*seeds, *folder.contacts().http])
                 if word := _word_for(run):
                     require_what_is_not_sent(_keep(run, word))
                     supervisor.give_way()
