@@ -63,7 +63,7 @@ On an idle machine of 32 cores, with three rings at a time and three runs of eac
 **What is left.**
 
 - **A ring that fills its archive at 3,000 leaders a second then stalls.** In the 12 s after, the median `best` took over 100 ms in 7 rings of 9, and up to 9 s. The search all but stopped in the three rings that counted it, and a peer took up to 418 MB. It went on by itself. Three full cores make only 1,500 a second, and did not show it.
-  The guess is that delivered leaders pile up in the outbox while polls are late. Sharing the writes has removed the brake that hid this.
+  The guess is that delivered leaders pile up in the outbox while polls are late. Sharing the writes has removed the brake that hid this. [Another brake](large-indexes.patch) is written, and not yet measured.
 - **Listing clients still slow `best`.** Beside 20 of them its median was 26, 29 and 293 ms on the idle machine, and its p90 0.3 to 1.3 s.
 - **A repeated backup still takes time for every leader.** Each of up to five rounds fetches and merges every peer's whole inventory. On the full cores a second backup took 38 s, down from 50, and as long as the first.
 

@@ -159,7 +159,7 @@ The model was wrong about founders too. One random structure in 50 has a solved 
 
 So the local island now begins full, which costs a peer of 8 cores 20 s once the wide island has stalled. Of all 51 runs, 31 end within 950 s, and their median is 853 s: 1.3 times 0.5.0's 648. **The fresh seeds alone just miss the aim.** What is left is mostly the 200 s before the local islands begin.
 
-On the same 21 fresh seeds, `formula` had a median of **492 s**, with 5 misses. The earlier samples had 446 and 240 s, and 0.5.0's 202 and 249. It was not run on these seeds without the founders, so whether they cost anything there is open.
+On the same 21 fresh seeds, `formula` had a median of **492 s**, with 5 misses. The earlier samples had 446 and 240 s, and 0.5.0's 202 and 249. I suspected the founders, and ran 96 more fresh seeds before and after that change, in turn, ended at 600 s. Without them the median was 288 s with 36 misses, and with them **264 s with 25**. So they cost nothing there. Batches of 32 had medians from 176 to over 600 s, which shows how little 21 seeds can tell.
 
 ### Larger rings and longer searches
 
