@@ -22,6 +22,12 @@ def test_help_imports_nothing_heavy():
     assert not loaded & HEAVY
 
 
+def test_help_begins_with_the_everyday_commands():
+    words = evoring("--help").stdout.split()
+    places = [words.index(word) for word in ("Everyday", "try", "status", "Results", "invite", "simulate", "--version")]
+    assert places == sorted(places)
+
+
 @pytest.mark.parametrize("command", ["status", "best", "stop"])
 def test_clients_import_nothing_heavy(tmp_path, command):
     loaded = imports(command, "--dir", tmp_path)

@@ -4,7 +4,7 @@ import io
 import os
 import sys
 
-from cyclopts import App, Parameter
+from cyclopts import App, Group, Parameter
 
 from evoring.model.errors import EvoringError, NotLeft, Unsure
 from evoring.system.terminal import warn
@@ -20,54 +20,70 @@ app = App(
     default_parameter=Parameter(negative=(), show_default=lambda value: value or None),
 )
 
-
-def command(name: str, function: str, summary: str, parent: App = app) -> None:
-    parent.command(f"evoring.cli.{function}", name=name, help=summary)
-
-
-command("run", "run:run", "Run a whole ring on this machine, or resume it.")
-command("up", "up:up", "Start, resume, grow or upgrade a ring on hosts that you reach by SSH.")
-command("down", "up:down", "Have those hosts save their work and stop.")
-command("init", "init:init", "Write the run file that every peer gets.")
-command("client-file", "init:client_file", "Copy a run file without the peers' secret.")
-command("viewing-key", "viewing_key:viewing_key", "Print the key that only reads, as for Prometheus.")
-command("fork", "fork:fork", "Write the file of a new run that begins with the results of an old one.")
-command("launch", "launch:launch", "Keep this machine's peers running.")
-command("invite", "join:invite", "Write the one file that another machine needs to join.")
-command("join", "join:join", "Add this machine to a ring, which sends it the project.")
-command("peer", "peer:peer", "Run one peer in the foreground.")
-command("start", "control:start", "Begin the run, once its peers are up.")
-command("status", "status:status", "Say how the run is doing, and what would help.")
-command("best", "archive:best", "Show the best candidate.")
-command("winner", "winner:winner", "Show the run's answer: with a noisy fitness, the best by repeated evaluation.")
-command("top", "archive:top", "List the best candidates.")
-command("front", "elites:front", "List the Pareto front of a search with several objectives.")
-command("niches", "elites:niches", "List the best candidate of each niche.")
-command("get", "archive:get", "Show one candidate, or save its weights.")
-command("submit", "archive:submit", "Have a structure of your own evaluated and archived.")
-command("export", "export:export", "Write the best candidates and the archive's table.")
-command("history", "history:history", "Write every evaluation to a CSV or Parquet file.")
-command("report", "report:report", "Write one offline page of the front, the niches and the parameters.")
-command("backup", "backup:backup", "Copy a live or stopped run to a folder, or add what is new to such a copy.")
-command("restore", "backup:restore", "Make a folder from which a backed-up run goes on, on any number of machines.")
-command("failures", "history:failures", "Show why evaluations fail, by cause.")
-command("logs", "logs:logs", "Show what peers and evaluations have printed.")
-command("reevaluate", "reevaluate:reevaluate", "Rank the leaders by repeated evaluation, for a noisy fitness.")
-command("predict", "predict:predict", "Apply an exported pitch network to a flight log.")
-command("plot", "plot:plot", "Draw the progress of the search, and predicted against true pitch.")
-command("try", "trial:trial", "Try a problem: its cost, size, errors, and whether results repeat.")
-command("data", "data:app", "Check flight logs, or generate some.")
-command("stop", "control:stop", "Ask every peer to finish up.")
-command("stop-rules", "control:stop_rules", "Show or change the stop rules of the whole ring.")
-command("continue", "control:continue_run", "Take up a finished run again.")
-command("configure", "control:configure", "Show or change settings of the whole ring.")
-command("update", "update:update", "Have a run take up an edit of its project that changes no score.")
-command("drain", "members:drain", "Have live peers hand everything over and leave.")
-command("retire", "members:retire", "Give up on peers that will never return.")
-command("recover", "members:recover", "Go on with the members that are left, when most are gone for good.")
-command("simulate", "simulate:simulate", "Run fault scenarios on the real peer code in virtual time.")
-command("drill", "drill:app", "Test the promises on real processes, under the faults of a scenario.")
-command("bench", "drill:bench", "Measure the goodput of a local ring under crashes.")
+COMMANDS = {
+    "Everyday": {
+        "try": ("trial:trial", "Try a problem: its cost, size, errors, and whether results repeat."),
+        "run": ("run:run", "Run a whole ring on this machine, or resume it."),
+        "status": ("status:status", "Say how the run is doing, and what would help."),
+        "best": ("archive:best", "Show the best candidate."),
+        "top": ("archive:top", "List the best candidates."),
+        "export": ("export:export", "Write the best candidates and the archive's table."),
+        "stop": ("control:stop", "Ask every peer to finish up."),
+        "continue": ("control:continue_run", "Take up a finished run again."),
+    },
+    "Results": {
+        "winner": ("winner:winner", "Show the run's answer: with a noisy fitness, the best by repeated evaluation."),
+        "front": ("elites:front", "List the Pareto front of a search with several objectives."),
+        "niches": ("elites:niches", "List the best candidate of each niche."),
+        "get": ("archive:get", "Show one candidate, or save its weights."),
+        "history": ("history:history", "Write every evaluation to a CSV or Parquet file."),
+        "report": ("report:report", "Write one offline page of the front, the niches and the parameters."),
+        "failures": ("history:failures", "Show why evaluations fail, by cause."),
+        "logs": ("logs:logs", "Show what peers and evaluations have printed."),
+        "submit": ("archive:submit", "Have a structure of your own evaluated and archived."),
+        "reevaluate": ("reevaluate:reevaluate", "Rank the leaders by repeated evaluation, for a noisy fitness."),
+    },
+    "Several machines": {
+        "up": ("up:up", "Start, resume, grow or upgrade a ring on hosts that you reach by SSH."),
+        "down": ("up:down", "Have those hosts save their work and stop."),
+        "invite": ("join:invite", "Write the one file that another machine needs to join."),
+        "join": ("join:join", "Add this machine to a ring, which sends it the project."),
+        "drain": ("members:drain", "Have live peers hand everything over and leave."),
+        "retire": ("members:retire", "Give up on peers that will never return."),
+    },
+    "Change or save a run": {
+        "stop-rules": ("control:stop_rules", "Show or change the stop rules of the whole ring."),
+        "configure": ("control:configure", "Show or change settings of the whole ring."),
+        "update": ("update:update", "Have a run take up an edit of its project, or a new fitness."),
+        "fork": ("fork:fork", "Write the file of a new run that begins with the results of an old one."),
+        "backup": ("backup:backup", "Copy a live or stopped run to a folder, or add what is new to such a copy."),
+        "restore": ("backup:restore", "Make a folder from which a backed-up run goes on, on any number of machines."),
+        "recover": ("members:recover", "Go on with the members that are left, when most are gone for good."),
+    },
+    "Set up a ring by hand": {
+        "init": ("init:init", "Write the run file that every peer gets."),
+        "launch": ("launch:launch", "Keep this machine's peers running."),
+        "peer": ("peer:peer", "Run one peer in the foreground."),
+        "start": ("control:start", "Begin the run, once its peers are up."),
+        "client-file": ("init:client_file", "Copy a run file without the peers' secret."),
+        "viewing-key": ("viewing_key:viewing_key", "Print the key that only reads, as for Prometheus."),
+    },
+    "The pitch search": {
+        "data": ("data:app", "Check flight logs, or generate some."),
+        "predict": ("predict:predict", "Apply an exported pitch network to a flight log."),
+        "plot": ("plot:plot", "Draw the progress of the search, and predicted against true pitch."),
+    },
+    "Test evoring itself": {
+        "simulate": ("simulate:simulate", "Run fault scenarios on the real peer code in virtual time."),
+        "drill": ("drill:app", "Test the promises on real processes, under the faults of a scenario."),
+        "bench": ("drill:bench", "Measure the goodput of a local ring under crashes."),
+    },
+}
+for place, (title, commands) in enumerate(COMMANDS.items()):
+    group = Group(title, sort_key=place)
+    for order, (name, (function, summary)) in enumerate(commands.items()):
+        app.command(f"evoring.cli.{function}", name=name, help=summary, group=group, sort_key=order)
+app["--help"].group = app["--version"].group = Group("Options", sort_key=len(COMMANDS))
 
 
 def main() -> None:
