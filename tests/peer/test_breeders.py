@@ -88,6 +88,48 @@ def test_a_leaver_hands_on_each_cost_for_one_row_of_the_history(monkeypatch, at_
     assert sum(listed) == sum(model.bill) == 300
 
 
+@pytest.mark.parametrize(("at_s", "victims"), [(44, (1,)), (23, (1, 2)), (35, (1, 2))])
+def test_an_adopted_duplicate_has_its_cost_in_the_history(monkeypatch, at_s, victims):
+    class Repeating(Model):
+        """Four calls in a row give the same answer."""
+
+        def breed(self, parents, rng):
+            self.bill.append(1.0)
+            self.new.add(number := 1 + len(self.bill) // 4)
+            return evoring.Child([number, True], cost=1.0)
+
+    costs = []
+
+    def add(history, order, output, *_):
+        ids = (order.ids[job - order.job] for job in getattr(output, "jobs", [output.job]))
+        costs.extend(order.receipts.get(id, Receipt()).cost for id in ids)
+
+    monkeypatch.setattr(History, "add", add)
+    model, drain = Repeating(), Drain(at_s=at_s, victims=victims)
+    _, counted = play(model, StopRules(cost=300), 160, (drain,), peers=3 + len(victims), slots=1, cost_s=3)
+    assert sum(costs) == max(counted) == sum(model.bill) == 300
+    assert model.new <= model.evaluated
+
+
+@pytest.mark.parametrize("good_calls", [0, 40, 400])
+def test_a_ring_says_so_once_it_pays_only_for_unusable_answers(good_calls):
+    class Decaying(Model):
+        def breed(self, parents, rng):
+            if len(self.bill) < good_calls and (len(self.bill) < 20 or len(self.bill) % 3):
+                return super().breed(parents, rng)
+            self.bill.append(1.0)
+            raise evoring.Infeasible("no code", cost=1.0)
+
+    said = set()
+
+    def look(nodes):
+        said.update(cause.error for node in nodes for cause in node.progress.causes)
+
+    play(Decaying(), StopRules(cost=100 if good_calls else 4), 100, peers=1, look=look)
+    assert bool(said) == (good_calls < 100)
+    assert all("no usable answer" in each and "no code" in each for each in said)
+
+
 def test_a_kill_drops_no_young_child_of_the_wide_island():
     class Rising(Model):
         def evaluate(self, structure, parents):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import threading
 from contextlib import closing
@@ -187,3 +188,9 @@ def test_a_restored_run_evaluates_the_children_that_it_has_paid_for(tmp_path, la
     paid = [row for row in rows_of(tmp_path, "--dir", again) if float(row["cost"])]
     assert sum(float(row["cost"]) for row in paid) == budget == ask("status", "--dir", again)["cost"]
     assert all(row["fitness"] and row["parents"] for row in paid)
+
+
+def test_a_run_says_that_no_answer_was_of_use(tmp_path):
+    search = search_in(tmp_path, 'raise evoring.Infeasible("no code", cost=1)', "stop.cost = 4")
+    done = evoring("run", search, "--peers", 1, "--dir", tmp_path / "ring")
+    assert re.search(r"Failures +`breed` gave no usable answer, \d+ in a row: Infeasible: no code", done.stdout)

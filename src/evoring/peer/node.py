@@ -349,9 +349,11 @@ class Node:
         return self.state.snapshot(holders)
 
     def _adopt(self, owner: int, snapshot: SavedState) -> None:
-        self.progress.note_former([(owner, account_in(snapshot.manifest.head))])
-        before = self.state.owed()
-        self.state.adopt(snapshot)
+        self.progress.note_former([(owner, account := account_in(snapshot.manifest.head))])
+        known = self.ctx.config.former.credited(self.progress.accounts()).listed
+        latest, before = dict(known).get(owner, account).totals, self.state.owed()
+        is_current = latest.evaluations <= account.totals.evaluations and latest.cost <= account.totals.cost
+        self.state.adopt(snapshot, owner, is_current)
         self.adoption.defer(self.state.owed().keys() - before - {each.bundle for each in self.outbox.saved()})
         self.evaluates_until = max(self.evaluates_until, now())
 

@@ -426,6 +426,12 @@ class Breeder:
         if not ids:
             return
         children = list(map(self._state.children.__getitem__, ids))
+        if adopted := [child for child in children if child.true_id]:
+            children = [child for child in children if not child.true_id]
+            for child in adopted:
+                self._breeding.make_own(child)
+            self._replicator.changed()
+            self._wake.set()
         for child in children:
             child.was_granted = True
         # This comes before the room counts: a peer that is stuck may have none.
@@ -437,12 +443,15 @@ class Breeder:
             self._on_progress()
 
     def _on_refused(self, child: Child, verdict: Verdict) -> None:
-        if self._is_paused:
+        if child.true_id:  # another heir answers for it
+            del self._state.children[child.id]
+        elif self._is_paused:
             self._state.inherited.append(child)
         else:
             del self._state.children[child.id]
             self._breeding.note_duplicate(child)
             self._repeats.note_repeat(child.island, not child.parents, is_in_progress=verdict == Verdict.IN_PROGRESS)
+        if child.receipt:
+            self._replicator.changed()  # or an heir would give it another row
         if verdict == Verdict.KNOWN:
-            self._breeding.note_duplicate(child)  # also in a pause, since no heir would
             self._state.tried.add([child.id])

@@ -5,6 +5,8 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from evoring.model.candidate import ID_BYTES
 from evoring.model.costs import Receipt
 from evoring.peer.context import Context
@@ -19,6 +21,8 @@ from evoring.peer.search.sampler import Sampler, unwrap
 from evoring.peer.search.state import State
 from evoring.peer.waiting import now
 
+MANY_UNUSABLE = 16  # answers in a row
+
 
 class Breeding:
     def __init__(
@@ -27,6 +31,8 @@ class Breeding:
         self.jobs: dict[int, tuple[Breed, Sequence[int]]] = {}  # each one's order, with the islands of that
         self.sampler = Sampler(ctx, state)
         self.rows = 0  # that it has added to the history
+        self._unusable = 0  # paid answers in a row
+        self._was_of_use = False  # any has been
         self._ctx = ctx
         self._state = state
         self._pace = pace
@@ -75,7 +81,7 @@ class Breeding:
     def on_failure(self, failure: Failed) -> None:
         order, islands = self.jobs.pop(failure.job)
         offset = failure.job - order.job
-        self._calls.open.pop(failure.job, None)
+        is_paid = self._calls.open.pop(failure.job, None) or failure.cost
         if failure.cost:
             self._state.spend([failure.cost])
             self._state.prices.note_breeding([failure.cost])
@@ -84,14 +90,32 @@ class Breeding:
             self._calls.rest(failure.rest_s)
         elif failure.infeasible:
             self._repeats.note_repeat(islands[offset], at_random=not order.parents[offset], is_infeasible=True)
+            if is_paid:
+                self._note_unusable(failure)
         else:
             self._failures.note(None, failure)
 
+    def _note_unusable(self, failure: Failed) -> None:
+        """A few such answers are normal. A run that pays for nothing else must say so."""
+        self._unusable += 1
+        if self._unusable >= MANY_UNUSABLE or not self._was_of_use:
+            error = f"`breed` gave no usable answer, {self._unusable} in a row: {failure.error}"
+            self._failures.log(replace(failure, error=error))
+
     def note_duplicate(self, child: Child) -> None:
-        """An adopted child has its row at the heir that evaluates it."""
-        if child.receipt and not child.is_adopted:
+        if child.receipt and not child.may_have_a_row:
             self._record(child, Failed(0, DUPLICATE, "", 0.0))
-            child.receipt = None
+
+    def make_own(self, child: Child) -> None:
+        """An adopted one, whose receipt has been granted. It then waits to be claimed under its true id."""
+        state = self._state
+        del state.children[child.id]
+        child.id, child.true_id, child.number = child.true_id, b"", state.new_number()
+        if child.id in state.children or child.id in state.islands:
+            self.note_duplicate(child)
+        else:
+            state.children[child.id] = child
+            state.inherited.append(child)
 
     def _record(self, child: Child, failure: Failed) -> None:
         """A row for a paid child that gets no evaluation, so that the history has every cost."""
@@ -116,6 +140,8 @@ class Breeding:
                 children[job - bred.jobs.stop].receipt = bred.receipts[job]
             self._calls.open.pop(bred.job, None)
             state.spend(costs := [each.cost for each in bred.receipts.values()])
+            if parents[0]:
+                self._unusable, self._was_of_use = 0, True
             if parents[0] or any(costs):
                 state.prices.note_breeding(costs)
             self._pace.note_breeding(bool(parents[0]), len(bred.ids), bred.seconds)

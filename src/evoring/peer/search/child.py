@@ -21,7 +21,8 @@ class Child(msgspec.Struct, eq=False, gc=False):
     was_granted: bool = False
     tag: bytes = b""  # of a sample; see `sampler.py`
     receipt: Receipt | None = None
-    is_adopted: bool = False  # from another peer, all of whose heirs have it
+    true_id: bytes = b""  # while `id` is that of its receipt; see `State.adopt_paid`
+    may_have_a_row: bool = False  # in the history, since it is from an outdated copy of a state
 
     @classmethod
     def of(cls, waiting: Waiting, parents: Parents, number: int) -> "Child":
@@ -31,8 +32,8 @@ class Child(msgspec.Struct, eq=False, gc=False):
     @property
     def waiting(self) -> Waiting:
         refs = tuple([parent.ref for parent in self.parents])
-        progress = self.restarts, self.has_advanced
-        return Waiting(self.job or self.number, self.id, self.structure, refs, self.island, *progress, self.receipt)
+        id, progress = self.true_id or self.id, (self.restarts, self.has_advanced)
+        return Waiting(self.job or self.number, id, self.structure, refs, self.island, *progress, self.receipt)
 
 
 def receipts_of(children: list[Child]) -> dict[bytes, Receipt]:

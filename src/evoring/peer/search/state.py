@@ -3,6 +3,7 @@
 Random state is not part of it. Each incarnation draws a new stream, so no stream is replayed after a rollback.
 """
 
+import hashlib
 import itertools
 import math
 from collections import deque
@@ -11,6 +12,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from evoring.model import costs
+from evoring.model.candidate import ID_BYTES
 from evoring.model.gaps import Count, Descent
 from evoring.model.generations import Generation
 from evoring.model.record import Bundle, Record
@@ -130,6 +132,15 @@ class State:
     def add_child(self, waiting: Waiting, parents: Parents) -> Child:
         child = self.children[waiting.id] = Child.of(waiting, parents, self.new_number())
         return child
+
+    def adopt_paid(self, waiting: Waiting, parents: Parents, payer: bytes, is_current: bool) -> None:
+        """Several peers may be given this child, and one must answer for its cost, even if it turns out a duplicate.
+
+        So they first claim an id that stands for its receipt. The peer that is granted that makes the child its own.
+        """
+        if (id := hashlib.blake2b(waiting.id + payer, digest_size=ID_BYTES).digest()) not in self.children:
+            self.inherited.append(child := self.add_child(msgspec.structs.replace(waiting, id=id), parents))
+            child.true_id, child.may_have_a_row = waiting.id, not is_current
 
     def forget(self, ids: Sequence[bytes]) -> None:
         """Children that have been counted, or that wait elsewhere from now on."""
@@ -346,10 +357,10 @@ class State:
         self._descend_from(head, snapshot.records.get(head.sessions))
         self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
-        self.adopt(snapshot, is_own=True)
+        self.adopt(snapshot)
 
-    def adopt(self, snapshot: SavedState, is_own: bool = False) -> None:
-        """Take in the members, the results and the waiting children of any peer's state."""
+    def adopt(self, snapshot: SavedState, former: int | None = None, is_current: bool = True) -> None:
+        """Take in the members, the results and the waiting children of this peer's state, or a former member's."""
         records = snapshot.records
         self.merge_members(snapshot)
         if generation := records.get(snapshot.manifest.head.generation):
@@ -358,10 +369,12 @@ class State:
             self.old_leaders.update(snapshot.manifest.head.old_leaders)
             self.on_old_leaders()
         for waiting in snapshot.manifest.head.waiting:
-            is_new = waiting.id not in self.children and waiting.id not in self.islands
-            if is_new and all(ref in records for ref in waiting.parents):
-                self.inherited.append(self.add_child(waiting, tuple(records[ref] for ref in waiting.parents)))
-                self.inherited[-1].is_adopted = not is_own
+            if all(ref in records for ref in waiting.parents):
+                parents = tuple(records[ref] for ref in waiting.parents)
+                if waiting.receipt and former is not None:
+                    self.adopt_paid(waiting, parents, b"%d" % former, is_current)
+                elif waiting.id not in self.children and waiting.id not in self.islands:
+                    self.inherited.append(self.add_child(waiting, parents))
 
     def merge_members(self, snapshot: SavedState) -> None:
         head, records = snapshot.manifest.head, snapshot.records

@@ -289,11 +289,8 @@ class Intake:
 
     def add_paid_child(self, paid: PaidChild, parents: tuple[Record, ...], is_shared: bool) -> None:
         """It waits like an adopted child, so its cost is not counted again. Others may add one that `is_shared`."""
-        state = self._node.state
-        if paid.id not in state.children and paid.id not in state.islands:
-            waiting = Waiting(0, paid.id, paid.structure, (), paid.island, receipt=paid.receipt)
-            state.inherited.append(state.add_child(waiting, parents))
-            state.inherited[-1].is_adopted = is_shared
+        waiting = Waiting(0, paid.id, paid.structure, (), paid.island, receipt=paid.receipt)
+        self._node.state.adopt_paid(waiting, parents, b"import", is_current=not is_shared)
 
     @contextlib.asynccontextmanager
     async def with_bundles(
