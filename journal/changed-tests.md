@@ -755,3 +755,11 @@ A `recover` completed that very proposal 43 s afterwards, as it must, since it m
 The stand-ins of `test_hosting`, `test_updated_code` and `test_old_code` gained a cost, a pool of breeders and a run's id, which the code under test now reads. No assertion changed.
 
 `test_a_ring_needs_no_recovery_though_one_epoch_takes_the_whole_notice` began to pass once less work piled up on a full core. At 20 times the usual costs, four seeds of four need no recovery, and at 26 times all four do. So its old case is now in the suite, and the known issue has the slower core. A wrapper in `test_fork_of_absent_volumes` now passes keywords on.
+
+## Three tests that failed by chance
+
+- `test_with_every_disk_full_evaluation_waits…` expects a loss after 10 s of work that no disk took. A worker's spool keeps its last 5 to 10 s, so for about 0.35 s in every 5 it has all of that work.
+  The peer then rightly says `resumed`: in 7 of 16 runs that were aimed at that moment, it came back with exactly the count at which it had stopped. The test now removes the spool's older file, as its next lap would. No assertion changed.
+  We first blamed a port, since the message ended in "Connection refused", but that was only the last refusal before the peer came up.
+- `test_votes_of_a_laptop` and `test_rescoring_in_place` reserved one port for several peers, which take consecutive ones. They now reserve them all.
+- `test_a_launcher_leaves_the_file_server_in_peace` printed a line in several writes from several threads, and two lines mixed. It now makes one write.

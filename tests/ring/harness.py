@@ -108,6 +108,16 @@ def until(condition, what, patience_s=PATIENCE_S):
     raise AssertionError(f"waited {patience_s} s for {what}; last refusal: {doubt}")
 
 
+def ports_in_a_row(count, held):
+    """The first of them. The peers of one `--listen` take consecutive ports."""
+    while True:
+        with ExitStack() as attempt:
+            first = reserve("127.0.0.1", 0, attempt)
+            if all(reserve("127.0.0.1", port, attempt) == port for port in range(first + 1, first + count)):
+                held.push(attempt.pop_all())
+                return first
+
+
 def events(path, name):
     lines = path.read_text(errors="replace").splitlines(keepends=True) if path.exists() else []
     return [event for line in lines if line.endswith("}\n") and (event := json.loads(line))["event"] == name]

@@ -45,6 +45,8 @@ def test_with_every_disk_full_evaluation_waits_sigterm_fails_and_status_recalls_
         ring.processes[peer].terminate()
     assert [ring.processes[peer].wait(PATIENCE_S) for peer in ring.ids] == [1, 1]
     assert "could not save" in (tmp_path / "peer-0.log").read_text()
+    for peer in ring.ids:  # the spool's two files can hold all that is unsaved, and then nothing is lost
+        min(ring.data(peer).glob("spool/*.[01]"), key=lambda file: file.stat().st_mtime_ns).unlink()
     for outcome in ("recovered", "resumed"):
         ring.boot(*ring.ids)
         until(lambda: (report := ring.clients[0].this_peer().restart) and report.outcome == outcome, outcome)  # noqa: B023

@@ -27,7 +27,7 @@ from evoring.cli.app import main
 def counted(call):
     def wrapper(path, *arguments, **options):
         if sys.argv[-1] in str(path):
-            print("asked", time.time(), flush=True)
+            os.write(1, f"asked {time.time()}\\n".encode())  # whole, as several threads ask
         return call(path, *arguments, **options)
     return wrapper
 os.stat, os.listdir, os.scandir, io.open = map(counted, (os.stat, os.listdir, os.scandir, io.open))

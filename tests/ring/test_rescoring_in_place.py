@@ -4,11 +4,10 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.launch import succession
-from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
 from tests.ring.fixtures.joining import HERE
-from tests.ring.harness import ask, evoring, refusal, until, write_search
+from tests.ring.harness import ask, evoring, ports_in_a_row, refusal, until, write_search
 
 
 def lower_the_fitness(project):
@@ -23,7 +22,7 @@ def test_a_local_ring_and_its_joiners_go_over_also_one_that_was_away(launch, tmp
     search, ring = write_search(project := tmp_path / "project"), ("--dir", tmp_path / "first")
     invitation = tmp_path / "sent/invitation.toml"
     invitation.parent.mkdir()
-    listen = f"127.0.0.1:{reserve('127.0.0.1', 0, held)}"
+    listen = f"127.0.0.1:{ports_in_a_row(2, held)}"
     first = launch("run", search, "--peers", 2, "--listen", listen, "--invitation", invitation, dir=ring[1])
     until(invitation.exists, "the invitation")
     (away := launch("join", invitation, *HERE, dir=tmp_path / "away")).await_evaluations("m0", 3)

@@ -1,12 +1,11 @@
 """The machine of `run --listen` has a peer for each core. The ring must not depend on it for that."""
 
 from evoring.client import Client
-from evoring.launch.addresses import reserve
-from tests.ring.harness import ask, evoring, until, write_search
+from tests.ring.harness import ask, evoring, ports_in_a_row, until, write_search
 
 
 def test_two_other_machines_read_the_best_and_retire_it_once_it_has_gone(tmp_path, launch, held):
-    port = reserve("127.0.0.1", 0, held)
+    port = ports_in_a_row(3, held)
     invitation = tmp_path / "invitation.toml"
     options = "--peers", 3, "--listen", f"127.0.0.1:{port}", "--invitation", invitation
     laptop = launch("run", write_search(tmp_path / "project"), *options, dir=tmp_path / "laptop")
