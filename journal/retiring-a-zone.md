@@ -17,6 +17,12 @@ The config that removes most of a zone names it. While it does, nobody is retire
 
 The name goes when over half of the zone's number vote there again, when the ring has its former size, or when the order is given again. That needed no new command.
 
+### The rule as built
+
+- Members that have joined a zone since it fell do not count in deciding whether most of it is down.
+- While a lost zone is named, single peers are still retired from zones that are mostly up. They go on counting as down until their zone has replaced them, so small partitions cannot remove a zone piece by piece.
+- In a ring of four or more, a peer that is alone in its zone is treated as a machine and not as a zone, unless the order has retired others there.
+
 ## Where the decision is made
 
 An ordinary retirement goes into the run state, which needs no consensus, so it also ends the wait after a power cut. For zones that is too weak, since two run states merge into their union.
