@@ -71,7 +71,8 @@ def test_children_whose_results_never_come_hold_up_no_generation(problem_for, st
 
 def test_many_cores_keep_it_going_with_late_results(problem_for, states):
     assert search(problem_for(sharp_ridge, [Float(-5, 5)] * 5, method="es"), 8000, 1, under_way=100).fitness < 0.01
-    assert states[-1].strategy.cma.generation > 8000 / 100
+    reached = {each.runs: each.strategy.cma.generation for each in states}  # a third run may begin at the very end
+    assert max(reached.values()) > 8000 / 100 and sum(reached.values()) > 3 * 8000 / 100
 
 
 def test_a_generation_of_another_method_gives_way_to_a_new_one(problem_for):
