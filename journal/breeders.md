@@ -95,7 +95,7 @@ A backup first left out the children that wait. A restored run counted the cost 
 - **Parents are not owed.** One may be a migrant whose weights nobody keeps. The child is then evaluated without parents, as it is in a fork that scores everything again.
 - **A restore whose cost is spent must wait for them.** The first sharing comes before the import, and would end the run. So while imports are owed, each peer reports one paid child.
 
-A live backup reads the counts before the last saved states, so the restored sum lacks the calls that ended in between.
+A live backup reads the counts before the last saved states. So a restored run of four peers with a budget of 220 said that it had spent 220, while its rows and the model's own log had 234. The cost now comes from those states, and the same trial ends at 220 in all three. The count of evaluations stays the earlier one, so that each has its row.
 
 ## Left open
 

@@ -11,10 +11,13 @@ from evoring.model.errors import Unsure
 from evoring.model.history import Store, catalogue
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.inventory import Inventory
+from evoring.peer.island_replication.manifest import Head, Manifest, Session, Stamp, VersionVector
+from evoring.peer.membership.totals import Totals
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.backup import taking
 from evoring.results.backup.writer import writing
 from evoring.results.seal.merge import Merge
+from evoring.results.seal.seal import Progress
 from tests.results.fixtures.history_of_backups import FRAMES, ROWS, RUN, WHOLE, WITH_A_GAP
 
 DAMAGED = WHOLE.replace(FRAMES[1].whole, bytes(len(FRAMES[1].whole)))
@@ -88,3 +91,18 @@ def test_a_ring_that_falls_silent_before_its_history_is_listed_gives_no_whole_ba
     silent._call = silence
     lacks, files = back_up(tmp_path, Merge(RUN), lambda: next(answering, silent))
     assert not files and lacks == ["some of the history could not be read: peer 0"]
+
+
+def test_a_backup_counts_the_cost_of_the_states_that_it_holds(tmp_path):
+    """Those are later than the ring's counts, and a restored run would spend the difference again."""
+
+    class Spender(Peer):
+        def _call(self, request):
+            head = Head(Stamp(VersionVector(Session(1, 1, 1, 5)), 0.0, ()), 0, (), (), (), cost=234)
+            return msgspec.msgpack.encode(Inventory(0, states=[(0, Manifest(head, b""))]))
+
+    counts = Progress(totals=Totals(3, cost=220))
+    ring = SimpleNamespace(peers=lambda: [nullcontext(Spender(dict))], look=list, copies=3, progress=counts)
+    with writing(tmp_path / "backup", RUN) as writer:
+        seal, _ = taking._in_rounds(ring, Merge(RUN), writer, 0.0, print)
+    assert seal.progress.totals == Totals(3, cost=234)

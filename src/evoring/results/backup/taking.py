@@ -46,6 +46,7 @@ from evoring.results.backup.folder import Backup
 from evoring.results.backup.writer import Writer
 from evoring.results.seal.lacks import lacks_of
 from evoring.results.seal.merge import Merge
+from evoring.results.seal.progress import progress_of
 from evoring.results.seal.seal import Progress, Seal, Sealed
 from evoring.system.bundles.copies import Copies
 from evoring.web.link import Request
@@ -157,7 +158,8 @@ def _in_rounds(
         was_importing = seal.is_half_imported
         if cut:
             unread = set(seal.members).difference(answering).union(seal.unread)
-            seal = replace(seal, progress=cut.progress, unread_history=cut.unread_files, finish=finish)
+            made = _with_the_cost_of(merge, cut.progress)
+            seal = replace(seal, progress=made, unread_history=cut.unread_files, finish=finish)
             lacks = list(_lacks(seal, writer, listed))
             deadline = deadline or time.monotonic() + patience_s
             if not lacks:
@@ -299,6 +301,12 @@ def _progress(status: views.Status, ring: views.Ring) -> Progress:
         list(status.failure_causes),
         ring.history,
     )
+
+
+def _with_the_cost_of(merge: Merge, made: Progress) -> Progress:
+    """The saved states are later than the counts, and a restored run must not spend again what they have paid."""
+    saved = progress_of(merge.config, (), [(owner, each.head) for owner, each in merge.versions()], 1)
+    return replace(made, totals=made.totals.merge(Totals(cost=saved.totals.cost)))
 
 
 def _exact_to(seal: Seal) -> int:
