@@ -1,9 +1,11 @@
 """Real breeders: the example against a mock of a model's API, and calls that go wrong."""
 
+import fcntl
 import json
 import os
 import re
 import shutil
+import signal
 import threading
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -13,6 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli.words import one_line
+from evoring.evaluate.breeders.spool import answer_in
 from evoring.model.costs import PER_UNIT
 from evoring.model.files import load_run_as_written, write_run
 from evoring.results.backup.folder import Backup
@@ -194,3 +197,34 @@ def test_a_run_says_that_no_answer_was_of_use(tmp_path):
     search = search_in(tmp_path, 'raise evoring.Infeasible("no code", cost=1)', "stop.cost = 4")
     done = evoring("run", search, "--peers", 1, "--dir", tmp_path / "ring")
     assert re.search(r"Failures +`breed` gave no usable answer, \d+ in a row: Infeasible: no code", done.stdout)
+
+
+HELD = """import fcntl, os
+        fcntl.flock(os.open("{0}/alive", os.O_RDONLY), fcntl.LOCK_SH)
+        open("{0}/begun", "w").close()
+        while not os.path.exists("{0}/go"):
+            time.sleep(0.05)
+        return evoring.Child(rng.random(), cost=1)"""
+
+
+def test_a_backup_has_the_answers_that_came_after_their_peer_had_gone(tmp_path, launch):
+    ring, again = tmp_path / "ring", tmp_path / "again"
+    with (tmp_path / "alive").open("w") as alive:
+        launcher = launch("run", search_in(tmp_path, HELD.format(tmp_path)), "--peers", 1, dir=ring)
+        try:
+            until((tmp_path / "begun").exists, "a call")
+            launcher.process.send_signal(signal.SIGINT)
+            launcher.process.wait(90)
+        finally:
+            (tmp_path / "go").touch()
+        fcntl.flock(alive, fcntl.LOCK_EX)  # the breeders have exited
+    answers = {answer_in(path).bred.ids[0].hex() for path in ring.rglob("calls/*")}
+    evoring("backup", "--dir", ring, "--out", tmp_path / "backup")
+    evoring("restore", tmp_path / "backup", "--dir", again)
+    run = load_run_as_written(again / "run.toml")
+    (again / "run.toml").unlink()
+    write_run(replace(run, stop=replace(run.stop, cost=len(answers))), again / "run.toml")
+    evoring("run", "--peers", 1, "--dir", again)
+    paid = [row for row in rows_of(tmp_path, "--dir", again) if float(row["cost"])]
+    assert sorted(row["id"] for row in paid) == sorted(answers) != []
+    assert all(row["fitness"] and row["parents"] for row in paid)

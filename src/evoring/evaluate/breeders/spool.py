@@ -56,11 +56,18 @@ def read(folder: Path, is_known: Callable[[int], bool]) -> tuple[list[Answer], i
 def answer_of(folder: Path, job: int) -> Answer | None:
     """Of a call that runs no more. The file of one that was cut off is deleted."""
     with suppress(OSError):
-        with suppress(msgspec.DecodeError, UnicodeError):
-            answer = decode_answer((folder / str(job)).read_bytes())
-            if all(each.is_intact() for each in answer.parents):
-                return answer
+        if answer := answer_in(folder / str(job)):
+            return answer
         (folder / str(job)).unlink()
+    return None
+
+
+def answer_in(path: Path) -> Answer | None:
+    """If it is whole. Raises OSError."""
+    with suppress(msgspec.DecodeError, UnicodeError):
+        answer = decode_answer(path.read_bytes())
+        if all(each.is_intact() for each in answer.parents):
+            return answer
     return None
 
 

@@ -21,8 +21,9 @@ from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer import inventory
 from evoring.peer.island_replication.manifest import Head
-from evoring.peer.orders import Spooled
+from evoring.peer.orders import Answer, Spooled
 from evoring.peer.ports import DiskDamaged
+from evoring.peer.search.tallies import with_outcomes
 from evoring.peer.search.unsaved import count_of, counting
 from evoring.peer.storage import meta, schema
 from evoring.peer.storage.errors import translate
@@ -31,7 +32,7 @@ from evoring.peer.termination import progress
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.progress import progress_of
 from evoring.results.seal.seal import Seal
-from evoring.results.seal.spools import held_records, unsaved_in
+from evoring.results.seal.spools import answers_in, held_records, unsaved_in
 
 T = TypeVar("T")
 
@@ -68,12 +69,17 @@ class Folders:
                 self._spooled |= {record.ref: record for record in held_records([folder])}
         for record in self._spooled.values():
             self.merge.add_doubted(record)
-        heads = []
-        for owner, manifest in self.merge.versions():
+        heads, versions, self._abandoned = [], self.merge.versions(), self.merge.abandoned()
+        taken = {(owner, job) for owner, manifest in versions for job in manifest.head.answered}
+        for owner, manifest in versions:
             unsaved, spooled_in = self._made_since(head := manifest.head, of_owner[owner])
             self.merge.add_unsaved(unsaved)
             self._spooled |= {each.outcome.ref: each.outcome for each in unsaved if isinstance(each.outcome, Record)}
-            heads.append((owner, counting(head, unsaved)))
+            answers = self._untaken(owner, of_owner[owner], taken)
+            self.merge.add_answers(owner, answers)
+            self._spooled |= {record.ref: record for each in answers for record in each.parents}
+            paid = [Spooled(0, each.job, b"", 0.0, cost=_cost_of(each)) for each in answers]
+            heads.append((owner, with_outcomes(counting(head, unsaved), paid)))
             if unsaved:
                 with self._reading_spool(spooled_in):
                     self._spooled_rows |= lacking_rows(spooled_in / HISTORY, owner, count_of(head), unsaved)
@@ -81,7 +87,7 @@ class Folders:
         seal = replace(self.merge.seal(), progress=made, history=catalogue(self.history()).sizes)
         if seal.read < (peers := len(seal.members)):
             self.notes.append(f"the disks of {seal.read} of {peers} peers were read; what only others hold is missing")
-            for folder in map(Path, self.merge.abandoned()):
+            for folder in map(Path, self._abandoned):
                 why = "since that id had moved to another"
                 self.notes.append(f"{folder} does not count as peer {id_in(folder)}'s disk, {why}")
         return replace(seal, may_lack_leaders=True) if self._lacks_a_spool else seal
@@ -93,6 +99,15 @@ class Folders:
             with self._reading_spool(folder):
                 found.append((unsaved_in(folder, head), folder))
         return max(found, key=lambda each: len(each[0]))
+
+    def _untaken(self, owner: int, folders: list[Path], taken: set[tuple[int, int]]) -> list[Answer]:
+        """The breeders' answers that no state has, each once."""
+        found: dict[int, Answer] = {}
+        for folder in (each for each in folders if str(each) not in self._abandoned):
+            with self._reading_spool(folder):
+                found |= {each.job: each for each in answers_in(folder) if (owner, each.job) not in taken}
+        taken.update((owner, job) for job in found)
+        return list(found.values())
 
     @contextmanager
     def _reading_spool(self, folder: Path) -> Iterator[None]:
@@ -178,6 +193,10 @@ class Folders:
         if database not in self._damaged:
             self._damaged.add(database)
             self.notes.append(f"{database} is damaged; only its intact entries were read")
+
+
+def _cost_of(answer: Answer) -> float:
+    return answer.bred.receipts[answer.job].cost if answer.bred else answer.failed.cost if answer.failed else 0.0
 
 
 def databases_in(run: Run, folders: Sequence[Path]) -> list[Path]:

@@ -25,7 +25,7 @@ from evoring.peer.inventory import Inventory
 from evoring.peer.island_replication.manifest import EMPTY_SLOT, Manifest, Session, SetAside, Stamp, Trace
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Phase, Version
-from evoring.peer.orders import Spooled
+from evoring.peer.orders import Answer, Spooled
 from evoring.peer.replication.history import COPIES as HISTORY_COPIES
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
@@ -50,6 +50,7 @@ class Merge:
         self._spooled: set[bytes] = set()  # refs
         self._ended: set[bytes] = set()  # the ids of all spooled outcomes
         self._losers: list[Rank] = []  # spooled without their weights
+        self._answered: dict[int, list[PaidChild]] = defaultdict(list)  # by owner
 
     @property
     def config(self) -> Config:
@@ -116,6 +117,14 @@ class Merge:
             elif isinstance(record, float):
                 self._losers.append((record * self._run.problem.sign + 0.0, each.id))
 
+    def add_answers(self, owner: int, answers: Iterable[Answer]) -> None:
+        """Their children count as waiting."""
+        for answer, bred in ((each, each.bred) for each in answers if each.bred):
+            parents = {each.ref: Listed(each.fitness, len(each.body)) for each in answer.parents}
+            self.held.update({ref: each for ref, each in parents.items() if ref not in self.held})
+            refs, receipt = tuple([each.ref for each in answer.parents]), bred.receipts[answer.job]
+            self._answered[owner].append(PaidChild(bred.ids[0], bred.structures[0], refs, answer.island, receipt))
+
     def own_stamps(self) -> list[Stamp]:
         """Of the islands of each disk's own peer."""
         return [stamp for disk in self._disks.values() for stamp in _own_stamps(disk)]
@@ -145,6 +154,8 @@ class Merge:
         floor = max((self._floor_under(version, config, run) for version in line), default=Floor())
         versions = self.versions()
         islands = [_islands(owner, each, self._run.islands.population, self._ended) for owner, each in versions]
+        for owner, last in {each.owner: each for each in islands}.items():
+            last.paid.extend(self._answered[owner])
         read, unread, may_lack_leaders = self._unread(members, run.archive.copies)
         missing = len(unread) - sum(disk.peer is None and disk.is_sound for disk in self._disks.values())
         unsent = {ref for _, each in versions for ref in each.unsent()}

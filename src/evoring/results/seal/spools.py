@@ -5,17 +5,18 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from evoring.evaluate.breeders.spool import answer_in
 from evoring.evaluate.checks.memory import recall_or_raise
 from evoring.evaluate.checks.state import Passes, Standing
 from evoring.evaluate.project.contents import state_of
 from evoring.evaluate.protocol import Raised, Scored
 from evoring.evaluate.workers.replies import spooled
 from evoring.evaluate.workers.spool import Spool, Stalled
-from evoring.host.folder import SPOOL
+from evoring.host.folder import CALLS, SPOOL
 from evoring.model.errors import Unsure, cannot_read
 from evoring.model.record import Record
 from evoring.peer.island_replication.manifest import Head
-from evoring.peer.orders import Spooled
+from evoring.peer.orders import Answer, Spooled
 from evoring.peer.search.unsaved import made_since
 
 _unsaved: dict[Path, tuple[object, list[Spooled]]] = {}  # by folder, with the state in which it was read
@@ -35,6 +36,13 @@ def unsaved_in(folder: Path, head: Head) -> list[Spooled]:
     if key is None or _unsaved.get(folder, (None,))[0] != key:
         _unsaved[folder] = key, made_since(head, trusted_outcomes(folder)) or []
     return _unsaved[folder][1]
+
+
+def answers_in(folder: Path) -> list[Answer]:
+    """Of the breeders, which finish their calls after the peer has gone. Raises OSError."""
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return list(filter(None, map(answer_in, sorted((folder / CALLS).iterdir()))))
+    return []
 
 
 def held_records(folders: Sequence[Path]) -> Iterator[Record]:
