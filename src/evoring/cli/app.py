@@ -29,7 +29,7 @@ COMMANDS = {
         "top": ("archive:top", "List the best candidates."),
         "export": ("export:export", "Write the best candidates and the archive's table."),
         "stop": ("control:stop", "Ask every peer to finish up."),
-        "continue": ("control:continue_run", "Take up a finished run again."),
+        "continue": ("control:continue_run", "Let a finished run go on."),
     },
     "Results": {
         "winner": ("winner:winner", "Show the run's answer: with a noisy fitness, the best by repeated evaluation."),
@@ -45,7 +45,7 @@ COMMANDS = {
     },
     "Several machines": {
         "up": ("up:up", "Start, resume, grow or upgrade a ring on hosts that you reach by SSH."),
-        "down": ("up:down", "Have those hosts save their work and stop."),
+        "down": ("up:down", "Have the hosts of `up` save their work and stop."),
         "invite": ("join:invite", "Write the one file that another machine needs to join."),
         "join": ("join:join", "Add this machine to a ring, which sends it the project."),
         "drain": ("members:drain", "Have live peers hand everything over and leave."),
@@ -54,7 +54,7 @@ COMMANDS = {
     "Change or save a run": {
         "stop-rules": ("control:stop_rules", "Show or change the stop rules of the whole ring."),
         "configure": ("control:configure", "Show or change settings of the whole ring."),
-        "update": ("update:update", "Have a run take up an edit of its project, or a new fitness."),
+        "update": ("update:update", "Apply an edit of the project, or a new fitness, to a run."),
         "fork": ("fork:fork", "Write the file of a new run that begins with the results of an old one."),
         "backup": ("backup:backup", "Copy a live or stopped run to a folder, or add what is new to such a copy."),
         "restore": ("backup:restore", "Make a folder from which a backed-up run goes on, on any number of machines."),
@@ -75,8 +75,8 @@ COMMANDS = {
     },
     "Test evoring itself": {
         "simulate": ("simulate:simulate", "Run fault scenarios on the real peer code in virtual time."),
-        "drill": ("drill:app", "Test the promises on real processes, under the faults of a scenario."),
-        "bench": ("drill:bench", "Measure the goodput of a local ring under crashes."),
+        "drill": ("drill:app", "Test the guarantees on real processes, under a scenario's faults."),
+        "bench": ("drill:bench", "Measure how much work a local ring keeps under crashes."),
     },
 }
 for place, (title, commands) in enumerate(COMMANDS.items()):
