@@ -1,6 +1,6 @@
 # The first machine gave up a silent member without being asked
 
-**Found by** a model that compared the documents with the brief.
+**Found by** a model that compared the documents with the project's requirements.
 
 **How it showed.** `run --listen` and `minimize(listen=...)` ran `retire`, or even `recover`, a minute after their own peers were done. A laptop that was asleep lost the results that only it held.
 

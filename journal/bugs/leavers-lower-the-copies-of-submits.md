@@ -1,6 +1,6 @@
 # Submits got two copies while three of five members were away after a missed notice
 
-**Found by** a model that compared the guarantees with the brief.
+**Found by** a model that compared the guarantees with the project's requirements.
 
 **How it showed.** In the simulator, three of five peers got notice, did not manage to leave, and came back 12 s later. Meanwhile submits were acknowledged with two holders. After a plain crash they would have been refused.
 

@@ -3,7 +3,7 @@
 import time
 from pathlib import Path
 
-from evoring import Result, trial
+from evoring import Child, Result, trial
 
 LARGE = 300_000  # such weights lie in a file beside the database
 
@@ -13,7 +13,9 @@ class Gated:
         return {"x": rng.uniform(1, 9)}
 
     def breed(self, parents, rng):
-        return {"x": parents[0].structure["x"] * rng.uniform(0.95, 1.01)}
+        x = parents[0].structure["x"]
+        is_worse = Path("go").exists() and Path("go").read_text()
+        return Child({"x": x * rng.uniform(1.0 if is_worse else 0.95, 1.01)}, notes={"from": x}, cost=0.25)
 
     def evaluate(self, structure, parents):
         time.sleep(0.1)
@@ -27,4 +29,4 @@ class Gated:
         if x == 100:
             (trial().dir / "model").write_text("of 100")
             return Result((x, -x), files=trial().dir, **common)
-        return Result((abs(x), -round(x)), weights=weights, **common)
+        return Result((abs(x), -round(x)), weights=weights, cost=0.5, **common)

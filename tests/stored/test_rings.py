@@ -8,16 +8,19 @@ from contextlib import closing
 import pytest
 
 from evoring.host import mark
+from evoring.host.folder import DATABASE
+from evoring.host.stopped import untouched
 from evoring.model.errors import Conflict
 from evoring.model.export import read_candidate, read_manifest
 from evoring.model.files import load_run
+from evoring.peer.island_replication.store import read_everything
 from evoring.peer.storage import meta
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.spools import trusted_outcomes
 from tests.disks import from_disks
 from tests.ring.harness import contents, events, until
-from tests.stored.conftest import SAMPLES
+from tests.stored.conftest import RELEASED, SAMPLES
 from tests.stored.write import answers, await_rest, data_folders, serving
 
 ELITES = {"front", "niches"}
@@ -82,6 +85,16 @@ def test_its_disks_give_the_same_front_and_niches(sample, format):
     with Folders(run, [folder / name for name in data_folders()]) as source:
         for name in ELITES:
             assert [each.id for each in elites_of(run, source, name).candidates] == [row[0] for row in then[name]]
+
+
+@pytest.mark.parametrize("format", RELEASED[5:])
+def test_its_disks_have_the_costs_and_the_paid_children(sample, format):
+    folder = sample(format)
+    for name in data_folders():
+        with untouched(folder / name / DATABASE) as connection:
+            heads = [each.head for versions in read_everything(connection)[0].values() for each in versions.values()]
+        assert all(head.cost > 0 for head in heads)
+        assert {child.receipt.cost for head in heads for child in head.waiting if child.parents} == {0.25}
 
 
 def test_its_export_is_read_whole(folder):

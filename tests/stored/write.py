@@ -20,6 +20,7 @@ from evoring.model.errors import Unsure
 from evoring.model.files import load_run, write_run
 from evoring.model.search import RUN_FORMAT, ArchiveSettings, IslandSettings, ProblemSettings, Run
 from tests.ring.harness import PATIENCE_S, evoring, until
+from tests.stored import searches
 from tests.stored.layouts import layouts
 
 PEERS = 4  # the last is not on the roster, and gets its id from the ring
@@ -35,6 +36,7 @@ RUN = Run(
         directory=".",
         objectives={"x": "minimize", "rest": "minimize"},
         niches=(3, 3),
+        breeders=2,
     ),
     islands=IslandSettings(count=2, population=8),
     archive=ArchiveSettings(size=10),
@@ -94,6 +96,8 @@ def answers(clients):
             if not elites.complete:
                 raise Unsure(f"the {name} may still lack a result")
             told[name] = [[e.id, e.objectives, e.niche, held(first.candidate(e.id))] for e in elites.candidates]
+    if first.run.format_at_init >= 6:
+        told["receipts"] = [[each.id, each.cost, each.notes] for each in entries]
     return msgspec.json.decode(msgspec.json.encode(told))
 
 
@@ -120,8 +124,10 @@ def work(folder):
         evoring("backup", folder / "run.toml", "--at", first.address, "--out", folder / "backup")
         for process in processes[1:]:
             process.kill()
-        goal = first.this_peer().evaluations + 60
-        until(lambda: (peer := first.this_peer()).evaluations > goal and peer.outbox > 2, "an outbox")
+        for word in ("", "worse"):  # no record may be left without its repeat, which a ring at rest cannot make
+            (folder / "go").write_text(word)
+            goal = first.this_peer().evaluations + 40
+            until(lambda goal=goal: (peer := first.this_peer()).evaluations > goal and peer.outbox > 2, "an outbox")
         processes[0].terminate()
         assert processes[0].wait(PATIENCE_S) == 0
     (folder / "go").unlink()
@@ -147,6 +153,7 @@ def write(target):
             told = until(lambda: answers(clients), "the answers")
     (target / "answers.json").write_bytes(msgspec.json.encode(told) + b"\n")
     (target / "layouts.json").write_bytes(msgspec.json.encode(layouts(), order="sorted") + b"\n")
+    searches.write(target)
 
 
 if __name__ == "__main__":
