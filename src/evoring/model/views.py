@@ -165,7 +165,7 @@ class ThisPeer(View, frozen=True):
     sent_messages: int
     time: float = 0.0  # by this peer's clock
     address: str = ""  # at which other peers reach it
-    is_watched: bool = False  # a dashboard is reading the last figures of the finished run
+    is_watched: bool = False  # a dashboard has yet to be told of the finish
 
 
 class TokenSighting(View, frozen=True):

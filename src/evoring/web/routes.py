@@ -21,7 +21,7 @@ from evoring.model.record import REF_BYTES, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
 from evoring.system.bundles.format import CHUNK_BYTES
-from evoring.web import ancestors, dashboard, late, limits, logs, project
+from evoring.web import ancestors, dashboard, last_look, late, limits, logs, project
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
 from evoring.web.bundles import send_files, send_weights
@@ -42,9 +42,7 @@ _POLL_FAN_OUT = 24
 _USUAL_PAGE_ROWS = 2000
 _LONGEST_WAIT_S = 60
 _MOST_GENERATIONS = 32
-_LAST_LOOK_S = 8.0  # at most, for a page to read the final leaders
-_OTHER_PAGES_S = 1.5  # once one has
-_LAST_READ_S = 4.0  # less than a page allows beyond its wait
+_PAGE_LINEAGES = 20
 
 
 class _Submission(msgspec.Struct, forbid_unknown_fields=True):
@@ -73,7 +71,7 @@ class Routes:
         self._history = HistoryReader(api, budget)
         self._sampler = Sampler(api, budget)
         self._downloads = Downloads()
-        self._pages_waiting, self._watched_until = 0, 0.0
+        self._pages_waiting = 0
         # A * stands for the third part of the path.
         self._table: dict[str, dict[str, Handler]] = {
             "/": {"GET": self._dashboard},
@@ -137,35 +135,41 @@ class Routes:
         return dashboard.page()
 
     async def _overview(self, request: web.BaseRequest) -> web.StreamResponse:
-        """One that has waited has the best only at the finish, and if that is read before this peer exits."""
+        """One that has waited has the best only at the finish, and if that is read before this peer exits.
+
+        A page names its number of `leaders`, and then gets all that it shows, since it may get no other answer.
+        """
         if not (wait_s := _number("wait_s", request.query.get("wait_s", "0"), 0, _LONGEST_WAIT_S)):
             return as_json(dashboard.overview(self._run, await self._api.status()))
-        self._pages_waiting += (is_a_page := _flag(request, "page"))
+        leaders, last = _number("leaders", request.query.get("leaders", "0"), 0, model_limits.TOP_K), {}
+        self._pages_waiting += leaders > 0
         try:
             await self._api.wait_for_finish(wait_s)
             if (status := await self._api.status(read_best=False)).state == "finished":
-                status = self._api.with_best(status, await self._last_best())
-                self._watched_until = time.monotonic() + _LAST_LOOK_S if is_a_page else self._watched_until
+                last = await last_look.take(self._api, self.closing, self._reads_of_a_page(leaders) if leaders else {})
+                status = self._api.with_best(status, last.pop("best", None))
+            return await send(request, as_json(dashboard.overview(self._run, status, last if leaders else None)))
         finally:
-            self._pages_waiting -= is_a_page
-        return as_json(dashboard.overview(self._run, status))
+            self._pages_waiting -= leaders > 0
+
+    def _reads_of_a_page(self, leaders: int) -> dict[str, last_look.Read]:
+        async def sample() -> msgspec.Raw:
+            return msgspec.Raw(await self._sampler.json())
+
+        api, problem = self._api, self._run.problem
+        self._budget.charge(limits.FULL_PAGE_PRICE_S)
+        return {
+            "top": lambda: api.top(leaders),
+            "lineages": lambda: api.lineages(_PAGE_LINEAGES),
+            "ring": api.ring,
+            "failures": self._history.failures,
+            "sample": sample,
+            **({"front": api.front} if len(problem.objectives) > 1 else {}),
+            **({"niches": api.niches} if problem.niches else {}),
+        }
 
     async def _this_peer(self, request: web.BaseRequest) -> web.StreamResponse:
-        if _flag(request, "seen"):
-            self._watched_until = min(self._watched_until, time.monotonic() + _OTHER_PAGES_S)
-        is_watched = (self._pages_waiting > 0 and self._api.is_finished) or time.monotonic() < self._watched_until
-        return as_json(msgspec.structs.replace(await self._api.this_peer(), is_watched=is_watched))
-
-    async def _last_best(self) -> views.Best | None:
-        reading, closing = asyncio.ensure_future(self._api.best()), asyncio.ensure_future(self.closing.wait())
-        try:
-            await asyncio.wait([reading, closing], timeout=_LAST_READ_S, return_when=asyncio.FIRST_COMPLETED)
-            return reading.result() if reading.done() else None
-        except EvoringError:
-            return None
-        finally:
-            reading.cancel()
-            closing.cancel()
+        return as_json(msgspec.structs.replace(await self._api.this_peer(), is_watched=self._pages_waiting > 0))
 
     async def _metrics(self, request: web.BaseRequest) -> web.StreamResponse:
         await late.load("evoring.web.metrics")

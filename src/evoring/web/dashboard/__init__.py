@@ -39,6 +39,7 @@ class Overview(views.View, frozen=True):
     health: Health
     status: views.Status
     subject: Subject
+    last: dict[str, object] | None  # for a page that has waited for the finish
 
 
 def subject_of(run: Run) -> Subject:
@@ -47,8 +48,8 @@ def subject_of(run: Run) -> Subject:
     return Subject(objectives, run.problem.niches, _PITCH_ANCESTRY if run.is_pitch else ())
 
 
-def overview(run: Run, status: views.Status) -> Overview:
-    return Overview(run.run_id, run.problem.factory, run.identity, health(status), status, subject_of(run))
+def overview(run: Run, status: views.Status, last: dict[str, object] | None = None) -> Overview:
+    return Overview(run.run_id, run.problem.factory, run.identity, health(status), status, subject_of(run), last)
 
 
 def page() -> web.Response:

@@ -22,13 +22,13 @@ class Entries {
     return this.#readings.get(id) ?? new Reading();
   }
 
-  async load(id, again = false) {
+  async load(id, again = false, question = () => readExactly(`candidates/${encodeURIComponent(id)}`)) {
     const reading = this.get(id);
     this.#readings.delete(id);
     this.#readings.set(id, reading);
     if (this.#readings.size > ENTRIES_KEPT) this.#readings.delete(this.#readings.keys().next().value);
     if (again || !(reading.value || reading.error?.status === 404)) {
-      await reading.refresh(() => readExactly(`candidates/${encodeURIComponent(id)}`));
+      await reading.refresh(question);
       if (reading.value) reading.brief = brief(reading.value.structure).slice(0, 160);
     }
     return reading.value;
@@ -71,6 +71,9 @@ class Entries {
   }
 }
 
+// Archived candidates may follow the leaders. They have no rank, since better results have been dropped.
+const ranksAllLeaders = (top, status) => top?.exact_to >= Math.min(top?.candidates.length, status.leaders);
+
 function showTop({ value: top, time, error }, entries, status, isLive) {
   const reason = error?.message;
   byId("top-stale").hidden = !(top && reason);
@@ -78,9 +81,10 @@ function showTop({ value: top, time, error }, entries, status, isLive) {
   if (!top) return show("top-note", "No leaderboard can be read yet.");
   show("top-stale", reason && `Not current: ${reason}. This is the list of ${moment(time)}.`);
   const { candidates, unreachable, exact_to: exactTo } = top;
+  const [isExact, are, when] = [ranksAllLeaders(top, status), ...(isLive ? ["are", ""] : ["were", " at the finish"])];
   const row = ({ id, fitness, archived }, index) => [
     id,
-    `${index + 1}${index < exactTo ? "" : "?"}`,
+    index < exactTo ? `${index + 1}` : isExact ? "–" : `${index + 1}?`,
     candidateLink(id, exactly(fitness)),
     html("code", {}, id.slice(0, 8)),
     archived ? "archived" : "leader",
@@ -89,7 +93,8 @@ function showTop({ value: top, time, error }, entries, status, isLive) {
   show("top", table({ Rank: "quiet", Fitness: "strong", Id: "quiet optional", Kept: "quiet optional", Structure: "clipped" }, candidates.map(row)));
   show(
     "top-note",
-    !reason && (exactTo < candidates.length ? `Only the first ${count(exactTo)} ranks are sure to be exact. ` : isLive ? "These ranks are exact. " : "These ranks were exact at the finish. "),
+    !reason && (isExact ? `These ranks ${are} exact${when}. ` : `Only the first ${count(exactTo)} ranks ${are} sure to be exact${when}. `),
+    isExact && exactTo < candidates.length && "The rest have no rank, as better results may not have been kept. ",
     unreachable > 0 && `${counted(unreachable, "peer")} could not be asked. `,
     `An archived candidate is kept for ever, a leader while it is among the best ${count(status.leaders)}.`,
   );

@@ -18,11 +18,13 @@ let ring, best, leaders, lineages, failures, entries, progress, membership, samp
 const linkedIds = () => Array.from(document.querySelectorAll("a[href^='#candidate=']"), (link) => link.getAttribute("href").split("=")[1]);
 const explorer = new Explorer((id) => entries.load(id), linkedIds);
 const versionOf = ({ state, epoch }) => `${state} ${epoch}`;
+const leadersVersion = (status) => `${versionOf(status)}, ${status.best?.id} ${byId("depth").value}`;
+const lineagesVersion = (status) => `${versionOf(status)}, ${status.best?.id}`;
+// What was read after the finish stays true without a majority.
+const isFinal = ({ version }, status) => status.state === "finished" && version?.split(",")[0] === versionOf(status);
 const ringView = new RingView(byId("ring"));
 let panel = {}; // what the address's fragment has opened
-let finalEpoch; // in which the best was read after the finish, and so stays true without a majority
 let finishedAt = -Infinity;
-let isAwaited = false; // `evoring run` keeps its peers up until the page has read the final leaders
 let isGathering = false;
 let isExploring = false;
 let wake = () => {}; // ends the wait between two refreshes
@@ -31,7 +33,7 @@ let wake = () => {}; // ends the wait between two refreshes
 function forgetTheRun() {
   [ring, best, leaders, lineages, failures, sample, front, niches] = Array.from({ length: 8 }, () => new Reading());
   explorer.forget();
-  [entries, progress, membership, finalEpoch] = [new Entries(), new Progress(), new Membership(), null];
+  [entries, progress, membership] = [new Entries(), new Progress(), new Membership()];
   show("top");
 }
 
@@ -48,6 +50,7 @@ function render() {
   showContact(overview, members);
   if (!status) return;
   const isLive = !overview.error;
+  if (!isLive) doubtTheBest(); // other reads may have ended since
   showObstacles(overview.value, isLive);
   showFigures(status, best, members, isLive);
   showGoodput(status);
@@ -71,7 +74,7 @@ function render() {
 async function readOverview() {
   const asked = performance.now();
   const answer = await read("overview");
-  if (finishedAt > asked && overview.value.status.epoch > answer.status.epoch) return overview.value;
+  if (finishedAt > asked) return overview.value;
   if (isAnotherRun(answer.status, overview.value?.status)) forgetTheRun();
   return answer;
 }
@@ -80,10 +83,8 @@ function doubtTheBest() {
   const status = overview.value?.status;
   const isOver = status?.state === "finished" && (!overview.error || hasExited(overview));
   const doubt = new Error(overview.error ? "there is no news from this peer" : "this peer cannot be sure of the best now");
-  for (const each of [sample, front, niches]) if (each.value && !(isOver && each.version === versionOf(status))) each.error = doubt;
-  if (isOver && finalEpoch === status.epoch) return;
-  leaders.error = lineages.error = doubt;
-  if (!isOver || best.finalEpoch !== status.epoch) best.error = doubt;
+  const insights = [sample, front, niches].filter((each) => each.value);
+  for (const each of [best, leaders, lineages, ...insights]) each.error = isOver && isFinal(each, status) ? null : doubt;
 }
 
 // What the page shows may be out of date, so it is marked until the peer has answered again.
@@ -127,21 +128,20 @@ async function refreshOnce() {
   if (status.best && !document.hidden && !isExploring) gatherInsights(overview.value).catch(showOwnFault);
   const lineagesMs = Math.max(TOP_REFRESH_MS, SURVEY_MS_A_PEER * status.peers);
   await keepingTheVerdictCurrent([
-    ring.refresh(readTheRing, TABLE_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_FACTOR : 1), `${status.epoch} ${status.state}`),
+    ring.refresh(() => read("ring").then(withLinkKeys), TABLE_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_FACTOR : 1), versionOf(status)),
     status.best && refreshLeaders(status),
-    status.best && !document.hidden && lineages.refresh(() => read(`lineages?k=${LINEAGES}`), lineagesMs, `${status.best.id} ${status.epoch}`),
+    status.best && !document.hidden && lineages.refresh(() => read(`lineages?k=${LINEAGES}`), lineagesMs, lineagesVersion(status)),
   ]);
 }
 
-async function refreshLeaders({ best: { id }, state, epoch, elapsed_s: elapsed }) {
+async function refreshLeaders(status) {
+  const { best: { id }, state, elapsed_s: elapsed } = status;
+  const isSettled = ranksAllLeaders(leaders.value, status) && (elapsed > YOUNG_S || state === "finished");
   const depth = byId("depth").value;
-  const isExact = leaders.value?.exact_to >= Math.min(leaders.value?.candidates.length, overview.value.status.leaders);
-  const isSettled = isExact && (elapsed > YOUNG_S || state === "finished");
-  if (state === "finished") finalEpoch = epoch;
-  await leaders.refresh(() => read(`top?k=${depth}`), isSettled ? TOP_REFRESH_MS : 0, `${id} ${epoch} ${depth}`);
+  await leaders.refresh(() => read(`top?k=${depth}`), isSettled ? TOP_REFRESH_MS : 0, leadersVersion(status));
   if (leaders.error) return;
   const { candidates } = leaders.value;
-  if (candidates.length && best.value?.id === id) best.set(candidates[0]); // it was read after that best, but maybe not after the finish's
+  if (candidates.length && best.value?.id === id && !isFinal(best, overview.value.status)) best.set(candidates[0], leaders.version);
   if (document.hidden && state !== "finished") return;
   render();
   await entries.loadSome(candidates.map((each) => each.id));
@@ -193,17 +193,32 @@ async function keepRefreshing() {
   for (;;) {
     const woken = new Promise((resolve) => (wake = resolve));
     if (!document.hidden && peerNow() - overview.time > WATCH_S) doubtEverything(); // the machine has slept
-    const began = performance.now();
     await refresh().then(render).catch(showOwnFault);
-    if (isAwaited && began >= finishedAt && !leaders.error) {
-      isAwaited = false;
-      read("peer?seen=true").catch(() => {});
-    }
     const usualMs = document.hidden ? 1000 * WATCH_S : REFRESH_MS;
     const timer = setTimeout(wake, performance.now() - finishedAt < REFRESH_MS ? LAST_COUNTS_MS : usualMs);
     await woken;
     clearTimeout(timer);
   }
+}
+
+// That answer has all that the page shows, since no other read may get through.
+async function takeTheFinish(text) {
+  const [{ last, ...answer }, exact] = [JSON.parse(text), parseExactly(text).last];
+  const { status } = answer;
+  if (last.ring) await withLinkKeys(last.ring);
+  if (status.epoch < overview.value?.status.epoch) return; // the run has been continued, or begun again
+  await Promise.all(exact.entries.map((entry) => entries.load(entry.id, true, () => entry)));
+  overview.set(answer);
+  finishedAt = performance.now();
+  const settle = (reading, value, version = versionOf(status)) => value && reading.settle(value, version);
+  settle(best, status.best);
+  settle(leaders, last.top, leadersVersion(status));
+  settle(lineages, last.lineages, lineagesVersion(status));
+  settle(ring, last.ring);
+  settle(failures, exact.failures, status.state);
+  for (const [name, reading] of Object.entries({ sample, front, niches })) settle(reading, exact[name]);
+  if (!status.best) doubtTheBest();
+  render();
 }
 
 // Peers may exit just after the finish, between two refreshes, so one request always waits for it at the peer.
@@ -212,27 +227,17 @@ async function watchForTheFinish() {
   while (!viewingKey) await sleep(REFRESH_MS / 10);
   const name = await sign("tabs"); // any page of this origin can list the names of locks
   const tabs = new BroadcastChannel(name);
-  const finish = (answer) => {
-    if (answer.status.epoch < overview.value?.status.epoch) return wake(); // the run has been continued, or begun again
-    overview.set(answer);
-    if (answer.status.best) {
-      best.set(answer.status.best);
-      best.finalEpoch = answer.status.epoch; // no other read may get through
-    }
-    [finishedAt, isAwaited] = [performance.now(), true];
-    showVerdict(overview);
-    wake();
-  };
+  const finish = (text) => takeTheFinish(text).catch(showOwnFault).then(() => wake());
   tabs.onmessage = ({ data }) => finish(data);
   navigator.locks.request(`finish ${name}`, async () => {
     for (;;) {
       const isOver = overview.value?.status.state === "finished";
-      const answer = !isOver && (await read(`overview?wait_s=${WATCH_S}&page=true`, 1000 * WATCH_S + TIMEOUT_MS).catch(() => null));
-      if (!answer) await sleep(REFRESH_MS / 3);
-      else if (answer.status.state === "finished") {
-        tabs.postMessage(answer);
-        finish(answer);
-      }
+      const path = `overview?wait_s=${WATCH_S}&leaders=${byId("depth").value}`;
+      const text = !isOver && (await ask(path, 3000 * WATCH_S).then((response) => response.text()).catch(() => null));
+      if (text && JSON.parse(text).status.state === "finished") {
+        tabs.postMessage(text);
+        await finish(text);
+      } else if (!text) await sleep(REFRESH_MS / 3);
     }
   });
 }

@@ -55,8 +55,7 @@ async function renewTheLink(started) {
 }
 
 // Gives the ring, with the `link_key` of each member's present process.
-async function readTheRing() {
-  const ring = await read("ring");
+async function withLinkKeys(ring) {
   for (const member of ring.members.filter(({ http, started }) => http && started)) {
     const ms = Math.ceil(1000 * member.started);
     const text = `link ${member.http} ${ms}`;
@@ -87,20 +86,29 @@ class Reading {
   error = null;
   version = null; // that the value was asked for
   #asked = { at: -Infinity, version: null };
+  #settlements = 0;
 
   // Asks again if the last try failed, is older than `maxAgeMs`, or was made for another `version`.
   async refresh(question, maxAgeMs = 0, version = null) {
     if (!this.error && version === this.#asked.version && performance.now() - this.#asked.at < maxAgeMs) return;
     this.#asked = { at: performance.now(), version };
+    const before = this.#settlements;
     try {
-      this.set(await question());
-      this.version = version;
+      const value = await question();
+      if (before === this.#settlements) this.set(value, version);
     } catch (error) {
-      this.error = error;
+      if (before === this.#settlements) this.error = error;
     }
   }
 
-  set(value) {
-    Object.assign(this, { value, time: peerNow(), error: null });
+  // For a value that came unasked. An answer that is still on its way may be older, and is dropped.
+  settle(value, version) {
+    this.#settlements++;
+    this.#asked = { at: performance.now(), version };
+    this.set(value, version);
+  }
+
+  set(value, version = this.version) {
+    Object.assign(this, { value, version, time: peerNow(), error: null });
   }
 }
