@@ -36,11 +36,27 @@ merged another's table.
 
 `evoring run` stops its peers within a second of the finish, and the page asks every 3 s. Keeping the peers up longer would slow every short
 run for the sake of a page that is seldom open. Instead one request always waits at the peer, and is answered at the finish. That works in a hidden
-tab too, whose timers the browser slows. It reads no best, since the majority may be about to exit; the page asks for that next, and says so if it came too late.
+tab too, whose timers the browser slows. Its answer has all that the page shows, since no later read may get through.
 A browser opens only six connections to a host, so six such tabs would block a seventh. One tab holds a lock and tells the others.
 
 The last counts arrive up to a lap after the finish. The page asks every 0.2 s for a while, but its final count can still be a few seconds' work short, and it says so.
 In six short runs, half of them with the tab reported as hidden, it showed the finish and the final best each time.
+
+The answer first had only the news, and then the best too. The page read the rest while `evoring run` waited for it: 8 s at most, and 1.5 s after the first page had said that it was done.
+Two tests of that failed by chance. With eight busy loops and four browsers on four cores, they failed in 4 of 16 runs, and in 0 of 32 after these changes:
+
+| Fault | Change |
+|---|---|
+| A peer says "finished" before it has synced that, and counted a page as waiting only afterwards. In between the launcher could stop it | A page counts from its request until its answer is written. Both timers and the page's word are gone |
+| One refusal from a peer that was stopping marked the final best as not current, for good | Each reading has the state and epoch in which it was asked for, and whether it still holds follows from those |
+| The last reads raced with the exit | The answer has the best, the leaders with the first 100 structures, the lineages, the members, the failures, the sample, the front and the niches. Older answers that arrive later are dropped |
+| "Only the first 2 ranks are sure to be exact" stood under a list whose every leader was exact | Archived candidates below the leaders are shown without a rank |
+
+The first three were found by reading, each has a test that fails on the old code, and they were not measured apart. Three of the four failures had lost the best.
+The fourth looked like a race and was none, so the timers were a wrong guess. A run that lasts a few seconds archives leaders that are later outdone, and `top` lists them after the rest:
+2 candidates after a stop at 0.5 s, and 10 after one at 7 s. Load only made the test's run longer.
+
+The answer goes out incomplete if the peer closes first, or after 20 s. `evoring run` waits 10 s at most.
 
 ## Smaller decisions
 

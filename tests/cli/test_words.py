@@ -1,9 +1,10 @@
 import json
 
+import pytest
 from msgspec.structs import replace
 
 from evoring.cli import board, words
-from evoring.model.health import health
+from evoring.model.health import ROUTINE, health
 from evoring.model.search import StopRules
 from evoring.model.views import Entry, Member, Obstacle, Ranked, Status, TokenSighting
 from evoring.system.terminal import as_json, plain
@@ -53,6 +54,12 @@ def test_a_healthy_run_says_how_fast_it_goes_and_when_it_ends():
 def test_peers_that_wait_for_the_start_do_not_claim_that_nothing_is_lost():
     text = words.report(replace(HEALTHY, state="waiting"), [member(0, None)], "link")
     assert "Waiting" in text and "lost" not in text and "missing" not in text
+
+
+@pytest.mark.parametrize("kind", [*ROUTINE, "no_majority"])
+def test_no_ring_is_called_healthy_above_an_obstacle(kind):
+    text = words.report(replace(HEALTHY, obstacles=[Obstacle(kind, "It is so.", [3], "Wait.")]), [], "link")
+    assert "! It is so." in text and "healthy" not in text
 
 
 def test_trouble_is_named_with_what_helps():

@@ -99,7 +99,8 @@ def run(
     refuse_as_a_ring(dir)
     search = fork.search_in(search_file, old, folder)
     if folder.launched.exists():  # its other peers would be started a second time
-        raise InvalidInput(f"{dir} belongs to `evoring launch`, whose ring may span machines; resume it with that")
+        owner = "up" if folder.fleet.exists() else "launch"
+        raise InvalidInput(f"{dir} belongs to `evoring {owner}`, whose ring may span machines; resume it with that")
     succession.advance(folder, warn, waits=False)
     resuming = folder.run_file.exists()
     if resuming:

@@ -50,4 +50,4 @@ def health(status: Status) -> Health:
         return Health("degraded", f"{label}, {short}", f"{doing}, with {long}.", kinds)
     if lost := status.lost_zone:
         return Health("degraded", f"{label}, a zone lost", f"{doing}, without zone {lost.name or NO_LABEL}.", kinds)
-    return Health("healthy", label, f"{doing}, and healthy.", kinds)
+    return Health("healthy", label, f"{doing}: see below." if status.obstacles else f"{doing}, and healthy.", kinds)

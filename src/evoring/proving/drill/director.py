@@ -14,9 +14,11 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
+from itertools import cycle
 from typing import Any
 
 from evoring.host.folder import id_in
+from evoring.model import views
 from evoring.model.errors import Conflict
 from evoring.proving import describe, history
 from evoring.proving.clients import Clients, stop_the_run
@@ -49,6 +51,8 @@ from evoring.proving.schedule import Action, Cast, Peers
 
 _LOOK_UP_S = 3.0
 _DRAIN_TRIES = 5
+_ATTEND_AFTER_S = 8.0  # as in the simulator
+_ATTEND_EVERY_S = 1.0
 _OPERATOR_PATIENCE_S = 600.0  # in effect until the drill ends
 
 
@@ -130,6 +134,21 @@ class Director:
 
     def staying(self) -> list[int]:
         return [peer for peer in self.live_peers() if peer not in self._seats.drained] or self.live_peers()
+
+    async def attend(self) -> None:
+        """From the end of the faults. A ring that has lost most disks at once rightly waits for `recover`.
+
+        Whether they were lost at once depends on how fast peers start. No ring that has lost fewer gets this favour.
+        """
+        await asyncio.sleep(_ATTEND_AFTER_S)
+        peers = self.staying()
+        for peer in cycle(peers if self._layout.machine == 0 and 2 * len(self._seats.lost_disks) > len(peers) else ()):
+            if isinstance(status := await self._clients.call(peer, "status"), views.Status):
+                if status.best or status.state == "finished":
+                    return
+                if not status.absent and any(each.kind == "lost_disks" for each in status.obstacles):
+                    await self._clients.insist("recover", True, _LOOK_UP_S, [peer])
+            await asyncio.sleep(_ATTEND_EVERY_S)
 
     async def _join(self, peer: int, join: Join, due: float, past: bool) -> None:
         if (left_at := self._seats.left_at(peer)) is not None and left_at < due:

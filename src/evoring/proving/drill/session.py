@@ -217,6 +217,7 @@ class _Session:
         await self._director.settled()
         self._director.calm = True
         self._record(history.Mark(time.time(), "calm"))
+        self._background(self._director.attend())
         for action in actions[len(healing) :]:
             await self._perform(action, zero)
 
