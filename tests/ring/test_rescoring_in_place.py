@@ -68,6 +68,23 @@ def test_launchers_that_share_a_folder_go_over_and_resume_with_the_old_run_file(
     assert ask("get", *ring, kept["id"], "--wait", 60)["fitness"] == kept["fitness"] - 100
 
 
+def test_a_joiner_goes_over_though_no_other_member_answers(launch, tmp_path):
+    """All others may be joiners too, each of which would wait for another to be first."""
+    evoring("init", write_search(project := tmp_path / "project"), "--out", run_file := project / "run.toml")
+    first = launch("launch", run_file, *HERE, dir=tmp_path / "first")
+    evoring("start", "--dir", first.folder.path, "--min-peers", 1, "--wait", 60)
+    evoring("invite", "--dir", first.folder.path, "--out", invitation := tmp_path / "invitation.toml", "--wait", 60)
+    (joiner := launch("join", invitation, *HERE, dir=tmp_path / "joiner")).await_evaluations("m0", 1)
+    first.kill()
+    first.kill_peers()
+
+    old = joiner.folder.load_run()
+    succession.announce(old, new := replace(old, run_id=f"{old.run_id}.1.a", fork=replace(old.fork, run_id=old.run_id)))
+    until(lambda: joiner.folder.load_run().run_id == new.run_id, "the next run's file")
+    until(lambda: joiner.process.poll() is not None or joiner.ask("m0", Client.this_peer), "a peer of the next run")
+    assert joiner.process.poll() is None, joiner.output
+
+
 def test_only_the_operators_word_for_this_very_run_counts(tmp_path):
     evoring("init", write_search(project := tmp_path / "project"), "--out", project / "run.toml")
     old = load_run(project / "run.toml")

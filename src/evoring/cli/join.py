@@ -93,8 +93,9 @@ def join(
             folder.note_contacts(known)
             return start_following()
         require_what_is_not_sent(run)
-        live = _survey(run, known.http, 0.0 if folder.all_data() else USUAL_WAIT_S)
-        if not (live.http or folder.all_data()):
+        has_run = folder.all_data() or (run.rescorings and folder.origin.exists())  # it may be the first to go over
+        live = _survey(run, known.http, 0.0 if has_run else USUAL_WAIT_S)
+        if not (live.http or has_run):
             raise Unsure(
                 f"no member of this run answers at {some_of(list(known.http))}. See that the search is running, and "
                 "that no firewall is between. If they have gone, give --at with another, or invite again from there"

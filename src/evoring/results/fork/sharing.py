@@ -25,7 +25,6 @@ REPORTS_PER_S = 200  # at most, to the hub of a large ring
 ANSWER_S = 1.0
 NAMED = 20
 HUNG_S = 300.0
-GIVE_FROM = "Launch a machine that has them with --from, or mend what the event `import_waits` names."
 
 
 class Share(Message, frozen=True):
@@ -76,6 +75,8 @@ class Sharing:
         owed = intake.owed
         missing = owed - peerset.unpack(share.in_reach)
         give_up = f"`evoring configure 'fork.without=[{_listed(missing | peerset.of(fork.without)) or 0}]'`"
+        how = "as before" if self._ctx.run.rescorings else "with --from"
+        bring = f"Launch a machine that has them {how}, or mend what the event `import_waits` names."
         if fork.restores and share.have_looked and (missing or not share.in_reach):
             message = "No peer can read the backup that is being restored."
             remedy = "Launch the folder that `evoring restore` wrote, or mend what the event `import_waits` names."
@@ -107,13 +108,13 @@ class Sharing:
             return Obstacle("not_imported", message, [], remedy)
         if share.have_looked and not owed and not share.in_reach:
             message = "No peer has found an old folder to import, and the run cannot finish without them."
-            remedy = f"{GIVE_FROM} If all are gone, giving up any one ends the wait: {give_up}."
+            remedy = f"{bring} If all are gone, giving up any one ends the wait: {give_up}."
             return Obstacle("not_imported", message, [], remedy)
         if share.have_looked and missing:
             message = f"No peer can import {_folders(missing)}, and the run cannot finish until then."
             if moved := missing & intake.imports.moved:
                 message += f" For {_listed(moved)} a folder was read, but the peer had moved from it to another."
-            remedy = f"{GIVE_FROM} If they are gone, do with the copies in the other folders: {give_up}."
+            remedy = f"{bring} If they are gone, do with the copies in the other folders: {give_up}."
             return Obstacle("not_imported", message, [], remedy)
         message = f"The run has yet to import {_folders(owed)}."
         return Obstacle("importing", message, list(share.busy), "Wait, and keep the old folders.")
