@@ -8,7 +8,7 @@ from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.scheduler import BATCH_BYTES
 from evoring.peer.replication.transfer import SLOTS_OUT, Blob
 from evoring.peer.rpc.calls import Rpc
-from evoring.proving.faults import BadNetwork
+from evoring.proving.faults import BadNetwork, PowerLoss
 from evoring.proving.workload import Shape
 from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.history_copies import SMALL
@@ -119,3 +119,23 @@ def test_an_urgent_transfer_gets_most_of_a_full_link_and_starves_no_other():
 
     patient, urgent = on_a_ring(script)
     assert 30 < patient < 200 and urgent > 900
+
+
+def test_batches_for_a_crashed_process_keep_no_slot_from_its_successor():
+    async def keep(blobs):
+        return True
+
+    async def script(nodes, machines):
+        clock = asyncio.get_running_loop().time
+        serve(nodes[0], {b"a": bytes(50_000_000), b"b": b"small"})
+        narrow(machines, 1.0)
+        for _ in range(4):
+            nodes[1].ctx.spawn(nodes[1].transfer.pull(0, ("test", Priority.ENTRIES), [b"a"], keep, is_patient=True))
+        while (successor := evolving(machines).get(1)) in (None, nodes[1]):
+            await asyncio.sleep(0.05)
+        narrow(machines, 100)
+        began = clock()
+        return await ended(*begin_pull(successor, 0, [b"b"])), clock() - began
+
+    outcome, took_s = on_a_ring(script, duration_s=30, faults=(PowerLoss(at_s=8, for_s=0.05, victims=(1,)),))
+    assert outcome == (True, {b"b": b"small"}) and took_s < 3

@@ -214,6 +214,7 @@ class Transfer:
     async def _send(self, pull: Pull, receiver: int, reply: asyncio.Future[Batch]) -> None:
         source, wanted = self._sources[pull.set[0]], Wanted(pull.set[1], pull.names, receiver)
         priority, reported = source.priority(wanted), self._serving[pull.number][1]
+        incarnation = self._ctx.members.incarnation_of(receiver)
         async with contextlib.AsyncExitStack() as held:
             if not (has_turn := await held.enter_async_context(self.uplink.turn(priority, receiver))):
                 pull = replace(pull, room_bytes=TOKEN_BYTES)
@@ -227,7 +228,7 @@ class Transfer:
             resolve(reply, batch := batch if has_turn else _trimmed(batch))
             if is_large := _size_of(batch) > SMALL_BATCH_BYTES:
                 held.enter_context(self.uplink.crossing.carrying(receiver, _size_of(batch)))
-                await self._until_reported(reported, receiver, _size_of(batch), priority, pull.timeout_s)
+                await self._until_reported(reported, receiver, incarnation, _size_of(batch), priority, pull.timeout_s)
         if is_large or not has_turn:
             del batch, reply
             await asyncio.sleep(LONGEST_REPEAT_S)  # a repeat of the pull may still be on its way
@@ -248,11 +249,20 @@ class Transfer:
         return Batch(chunks)
 
     async def _until_reported(
-        self, reported: asyncio.Future[None], receiver: int, size_bytes: int, priority: Priority, timeout_s: float
+        self,
+        reported: asyncio.Future[None],
+        receiver: int,
+        incarnation: int,
+        size_bytes: int,
+        priority: Priority,
+        timeout_s: float,
     ) -> None:
-        sent = now()
+        """A process that has crashed reports nothing, and its successor may be up before it is seen to be down."""
+        sent, members = now(), self._ctx.members
         while not (await asyncio.wait([reported], timeout=LONGEST_REPEAT_S / 2))[0] and now() < sent + timeout_s:
-            if receiver != ANYONE and not self._ctx.members.is_alive(receiver):
+            if receiver != ANYONE and not (
+                members.is_alive(receiver) and members.incarnation_of(receiver) == incarnation
+            ):
                 return
         self.uplink.note_batch(receiver, size_bytes, now() - sent, priority)
 
