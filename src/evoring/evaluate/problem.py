@@ -22,6 +22,7 @@ from evoring.evaluate import batches, children
 from evoring.evaluate.breeders import island
 from evoring.evaluate.no_parents import NoParents
 from evoring.evaluate.seeding import Seeded, rescored
+from evoring.evaluate.stopwatch import stopwatch
 from evoring.evaluate.traits import later_figures, measured
 from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
@@ -238,9 +239,12 @@ def score(
     old = candidates.pop(0) if parents and parents[0].id == id else None
     try:
         if old and hasattr(problem, "rescore"):
-            result = rescored(problem, old, candidates)
+            with stopwatch:
+                result = rescored(problem, old, candidates)
         else:
-            result = problem.evaluate(_decode_structure(structure), candidates if no_parents is None else no_parents)
+            decoded = _decode_structure(structure)
+            with stopwatch:
+                result = problem.evaluate(decoded, candidates if no_parents is None else no_parents)
     except OutsideTheSpace:
         if old:  # the fork has narrowed it
             raise Infeasible(OUTSIDE) from None

@@ -18,6 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from evoring.evaluate import trial
+from evoring.evaluate.stopwatch import stopwatch
 from evoring.evaluate.workers import sharing
 from evoring.evaluate.workers.devices import SLOT
 from evoring.model.candidate import Candidate, Result, Structure
@@ -202,8 +203,13 @@ class FunctionProblem:
                 return numbers.reshape(len(structures), *root.space.shape)
             return list(map(encoding.value, structures, arrays or [b""] * len(structures)))
 
+        def call() -> Any:
+            given = values()
+            with stopwatch:
+                return self._function.many(given)
+
         objects = {id(each): each for structure in structures for each in encoding.mutable_objects(structure)}
-        outcomes: list[Any] = self._watching(lambda: self._function.many(values()), list(objects.values()))
+        outcomes: list[Any] = self._watching(call, list(objects.values()))
         assert self._thrift
         self._thrift.note_evaluations(len(structures), time.monotonic() - began)
         for at, weights in enumerate(arrays):
@@ -214,7 +220,13 @@ class FunctionProblem:
     def _call(self, structure: Structure) -> Result:
         self._encoding.encode(structure)  # a client may submit anything
         objects = self._encoding.mutable_objects(structure)
-        return self._watching(lambda: result_of(self._function(self._encoding.value(structure)), self._spend), objects)
+
+        def call() -> Result:
+            value = self._encoding.value(structure)
+            with stopwatch:
+                return result_of(self._function(value), self._spend)
+
+        return self._watching(call, objects)
 
     def _watching(self, call: Callable[[], T], objects: list[object]) -> T:
         if not objects:

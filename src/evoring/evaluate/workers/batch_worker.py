@@ -14,7 +14,8 @@ import msgspec
 
 from evoring.evaluate import batches, children, problem, protocol, weights
 from evoring.evaluate.problem import Checked, Parent
-from evoring.evaluate.protocol import HOLDS_RESULTS, MADE, RUNNING_JOB, Raised, Scored
+from evoring.evaluate.protocol import HOLDS_RESULTS, MADE, OVERHEAD_NS, RUNNING_JOB, Raised, Scored
+from evoring.evaluate.stopwatch import stopwatch
 from evoring.evaluate.workers.parents import NAME_BYTES
 from evoring.evaluate.workers.worker import Worker
 from evoring.model.candidate import Infeasible
@@ -69,6 +70,7 @@ class BatchWorker(Worker):
         is_plain = batches.are_plain(found) and not (self._settings.objectives or self._settings.niches)
         results = [Checked(each + 0.0) for each in found] if is_plain else list(map(self._checked, found))
         scores = [each.fitness * sign for each in results if isinstance(each, Checked)]
+        self._channel.words[OVERHEAD_NS] += int(1e9 * len(scores) * (seconds - stopwatch.seconds / len(ids)))
         self._channel.note_made(time.monotonic(), max(scores, default=floor))
         for job, id, structure, parents, bar, result in zip(count(first), ids, structures, families, bars, results):
             outcome: Scored | Raised
@@ -97,7 +99,9 @@ class BatchWorker(Worker):
         try:
             self._inputs.begin(is_repeat=False)
             parents = batches.Lazy(families, lambda each: list(map(Parent.candidate, each)))
-            returned = self._problem.evaluate_batch(list(map(_decode, structures)), parents)  # type: ignore[attr-defined]
+            decoded = list(map(_decode, structures))
+            with stopwatch:
+                returned = self._problem.evaluate_batch(decoded, parents)  # type: ignore[attr-defined]
             found = batches.outcomes_in(returned, len(structures))
             self._trials.finish(keep=False)
         except BaseException as error:  # sys.exit() in user code is just another failure

@@ -164,7 +164,8 @@ class WorkerPool:
     def timesheet(self) -> Reading:
         """It is read on the tick of a look, so collecting costs no further turn of the peer."""
         self._collect_all(ROWS_WRITTEN)
-        self._timesheet.spent_s["repeats"] += sum(slot.take_repeats_s() for slot in self._slots)
+        for slot in self._slots:
+            slot.book_time(self._timesheet.spent_s)
         busy = [(running_s, slot.silent_s) for slot in self._slots if (running_s := slot.unreported_s)]
         return self._timesheet.read(time.monotonic(), (each[0] for each in busy), (min(each) for each in busy))
 

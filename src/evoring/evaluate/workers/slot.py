@@ -31,6 +31,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.views import InFlight
 from evoring.peer.orders import WITHDRAWN, Breed, Evaluate, Failed
 from evoring.peer.ports import Bundles
+from evoring.peer.timesheet import Use
 from evoring.peer.waiting import resolve, within
 from evoring.system.background import spawn
 
@@ -66,7 +67,7 @@ class Slot:
         self._amendments: list[protocol.Amend] = []  # until a worker has started
         self._judging: asyncio.Task[None] | None = None
         self._reload_at = math.inf
-        self._repeats_s = 0.0
+        self._repeats_s = self._overhead_s = 0.0
         self._adopt(loaded)
         self._on_loaded(loaded.loaded)
 
@@ -77,7 +78,7 @@ class Slot:
         self._load_error = ""
         self._awaits_room = False
         self._last_seen_job = self._last_handed_job = protocol.NO_JOB
-        self._last_seen_order = 0
+        self._last_seen_order = self._overhead_ns = 0
         self._running_s = self.silent_s = self._order_s = self._handing_s = self._stopped_s = 0.0
         self._reports, self._reported_until = 0, time.time()
         self._loop.add_reader(process.doorbell.fileno(), self._on_doorbell)
@@ -143,9 +144,11 @@ class Slot:
             return 0.0
         return max(0.0, min(time.time() - self._reported_until, self._running_s + 2 * protocol.LONGEST_BATCH_S))
 
-    def take_repeats_s(self) -> float:
-        seconds, self._repeats_s = self._repeats_s, 0.0
-        return seconds
+    def book_time(self, spent_s: dict[Use, float]) -> None:
+        """What the outputs do not show. Time that is taken off counts as that between two evaluations."""
+        spent_s["repeats"] += self._repeats_s
+        spent_s["kept"] -= self._overhead_s
+        self._repeats_s = self._overhead_s = 0.0
 
     @property
     def pid(self) -> int:
@@ -365,6 +368,8 @@ class Slot:
 
     def _on_results(self, rows: list[protocol.Scored]) -> None:
         self._reported_until = rows[-1].began + rows[-1].seconds if rows else self._reported_until
+        before_ns, self._overhead_ns = self._overhead_ns, self._process.words[protocol.OVERHEAD_NS]
+        self._overhead_s += (self._overhead_ns - before_ns) / 1e9
         if self.outcomes.take_results(rows, self._process.loaded) and self._check and self.is_ready:
             self.requests.spawn(self._check.recheck(self.requests))
 

@@ -27,11 +27,13 @@ from evoring.evaluate.protocol import (
     LONGEST_ORDER_S,
     MADE,
     NO_JOB,
+    OVERHEAD_NS,
     ROWS_OF_ORDERS,
     ROWS_WRITTEN,
     RUNNING_JOB,
     URGENT,
 )
+from evoring.evaluate.stopwatch import stopwatch
 from evoring.evaluate.trial import Interrupted, Trials
 from evoring.evaluate.trials.checkpoints import CHECK
 from evoring.evaluate.watch.inputs import Fingerprints, Inputs
@@ -54,9 +56,7 @@ T = TypeVar("T")
 
 _id, _EVALUATION = attrgetter("id"), Kind.EVALUATION  # a member of an enumeration is slow to look up
 RETRIES = 4  # of an evaluation that raises while its inputs keep changing
-TIDYING_S = (
-    0.05  # after the function has returned. Beyond that, the result has waited and the evaluation has not lasted
-)
+TIDYING_S = 0.05  # the most after the function's return that counts in an evaluation's seconds
 
 
 class Worker:
@@ -164,6 +164,7 @@ class Worker:
     def _begin_evaluation(self, id: bytes) -> None:
         """It may wait for a turn, which is no part of the timeout."""
         self._mark_output(id)
+        stopwatch.seconds = 0.0
         self._inputs.enter(_EVALUATION, id)
         if self._noisy_scratch:
             self._noisy_scratch.begin()
@@ -347,6 +348,7 @@ class Worker:
                     return raised
                 continue
             seconds, is_loser = min(time.monotonic(), returned + TIDYING_S) - began, record is None
+            channel.words[OVERHEAD_NS] += int(1e9 * (seconds - stopwatch.seconds))
             row = is_loser, id, result.fitness, began_at, result.metrics or None, result.traits
             scored = protocol.Scored(job, record, seconds, (), None, self._previous, *row, cost=result.cost)
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
