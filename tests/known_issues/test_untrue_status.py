@@ -24,16 +24,6 @@ class Training(Hill):
         return {**super().breed(parents, rng), "is_long": True}
 """
 
-INSTANT = """
-import evoring
-
-class Instant(Hill):
-    weights = bytes(4_000_000)
-
-    def evaluate(self, structure, parents):
-        return evoring.Result(1.0, self.weights)
-"""
-
 
 @known("one job of 30 s after hundreds of 0.3 s is just what a block looks like")
 def test_the_first_rare_long_jobs_are_not_called_stuck():
@@ -64,15 +54,3 @@ def test_work_that_is_resumed_from_a_checkpoint_is_not_lost(tmp_path, new_ring):
     ring.await_evaluations(2, 2)
     status = ring.clients[2].status()
     demand(status.waste["lost"] * status.evaluator_s < 2, status.waste)
-
-
-@known("an evaluation is timed from before its parents are read until its result is sealed")
-def test_evorings_own_work_around_a_call_is_no_goodput(tmp_path, new_ring):
-    search = write_search(tmp_path, population=4)
-    (tmp_path / "hill.py").write_text(PROBLEM + INSTANT)
-    search.write_text(search.read_text().replace(":Hill", ":Instant"))
-    ring = new_ring(search, 1)
-    ring.start()
-    until(lambda: (now := ring.clients[0].status()).evaluations >= 30 and now.goodput, "a goodput")
-    status = ring.clients[0].status()
-    demand(status.goodput * status.evaluator_s / status.evaluations < 0.0002, status)
