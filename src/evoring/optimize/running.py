@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.evaluate.protocol import CHECKING
+from evoring.evaluate.workers.cuda import a_kernel_has_failed
 from evoring.evaluate.workers.surroundings import Surroundings
 from evoring.host.resources import allowed_cores
 from evoring.model import errors
@@ -39,6 +40,7 @@ CORES_OF_JOBLIB = "LOKY_MAX_CPU_COUNT"  # LightGBM starts a thread for each, wha
 _NO_PARENT_RUN = "MLflow forgets its active run in a worker, so give `start_run` in the function a `parent_run_id`"
 _IN_A_FORK = "in a fork of this program, which lacks its threads and connections"
 _LEFT_OUT = "Whatever the function writes to it is left out; use a plain file for that, or return metrics"
+_NO_CUDA = "a CUDA kernel has failed in this program, which must be restarted before it can use a GPU again"
 _ADVICE = "Start threads and open connections inside the function, and set up the rest when its module is imported"
 
 
@@ -106,6 +108,8 @@ class Running:
 
         def here(structure: Structure, is_copied: bool) -> float | None:
             """With a worker's threads, since their number changes the rounding."""
+            if a_kernel_has_failed():  # every call would now fail, and the function may hide that
+                return None
             begin()
             value = Encoding(self._task.space).value(structure)
             server.files.catch_up()
@@ -122,7 +126,8 @@ class Running:
         if server.detached:  # the function would write to them here
             return self._bar.note(f"no score is checked in this program, as {server.detached[0]} is open")
         with sampling:
-            return compare(RingFolder(Path(self.opened.dir)), here, in_a_fork, self._bar.note)
+            compare(RingFolder(Path(self.opened.dir)), here, in_a_fork, self._bar.note)
+        return self._bar.note(_NO_CUDA) if a_kernel_has_failed() else None
 
     def _raise_doubt(self) -> None:
         """An exception is safe to try here at once. A crash or a deadlock is not."""

@@ -23,6 +23,7 @@ from evoring.evaluate.problem import describe, identity_of, load
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.watch.inputs import Inputs
 from evoring.evaluate.watch.working_folder import HELD, Kind
+from evoring.evaluate.workers.cuda import a_kernel_has_failed
 from evoring.evaluate.workers.probe import check_identity
 from evoring.evaluate.workers.surroundings import Surroundings
 from evoring.evaluate.workers.writers import Writers, appending_to_logs
@@ -72,7 +73,7 @@ def _inspect(export: Path, manifest: Manifest, to_average: list[Candidate], firs
             with _noting(entry.notes, "files are missing"):
                 writer(deepcopy(candidate), export / str(entry.rank))
         writers.flush()
-        if problem and (surroundings.restore() or getattr(problem, "is_spent", False)):
+        if problem and (surroundings.restore() or getattr(problem, "is_spent", False) or a_kernel_has_failed()):
             write_manifest(export, manifest)
             if done < len(manifest.candidates) or len(to_average) > 1:
                 return done

@@ -7,7 +7,7 @@ the `nursery`. `probe` loads a problem once. `culprits` holds back submits that 
 
 In the worker: `worker_main` loads the problem, or inherits it if `sharing` allows, with its own `generators` and files
 (`inheritance`). `worker` is the job loop and `channel` its input and output. `surroundings` undoes what an evaluation
-has changed, `blame` knows a disk's errors, and `leaks` its growth.
+has changed, `blame` knows a disk's errors, `leaks` its growth, and `cuda` a failed kernel.
 
 `devices` gives each worker its GPUs. Both sides share `arena`, `parents`, `rows` and `spool`.
 """

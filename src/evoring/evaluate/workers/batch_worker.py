@@ -112,6 +112,7 @@ class BatchWorker(Worker):
         self._after_user_code(began)
         shared = self._scratch and self._scratch.shared()
         is_in_doubt = verdict or shared or uses_files or inputs != self._passed_inputs
+        is_in_doubt = is_in_doubt or self._kernels.has_seen_a_failure  # it may have spoiled the rest of the batch
         return fault or (None if is_in_doubt and isinstance(found, list) else found)
 
     def _checked(self, outcome: Any) -> Checked | Exception:

@@ -41,6 +41,7 @@ from evoring.evaluate.watch.scratch import NoisyScratch, Scratch
 from evoring.evaluate.watch.working_folder import Kind, Verdict
 from evoring.evaluate.workers import blame
 from evoring.evaluate.workers.channel import Channel, Taker
+from evoring.evaluate.workers.cuda import KernelWatch
 from evoring.evaluate.workers.leaks import LeakWatch
 from evoring.evaluate.workers.parents import NAME_BYTES
 from evoring.evaluate.workers.spool import Spooler
@@ -88,7 +89,7 @@ class Worker:
         )
         self._surroundings = Surroundings()
         self._surroundings.keep_what_imports_set()
-        self._leak_watch = LeakWatch()
+        self._leak_watch, self._kernels = LeakWatch(), KernelWatch()
         self._undone: set[bytes] = set()
         self._leaves_after_changes = False
         self._is_spent = False  # it leaves as soon as it holds no job
@@ -198,6 +199,7 @@ class Worker:
         """
         if self._channel.is_fork:
             os._exit(1)
+        self._kernels.wait()  # within the job's timeout
         self._channel.words[RUNNING_JOB] = NO_JOB
         if weights.job.has_used_any:
             weights.job.end()
@@ -211,7 +213,7 @@ class Worker:
             is_costly = is_slow or self._trials.shared.has_folders
             if changed and (self._leaves_after_changes or is_costly):
                 self._is_spent = True
-        if getattr(self._problem, "is_spent", False):
+        if self._kernels.has_seen_a_failure or getattr(self._problem, "is_spent", False):
             self._is_spent = True
 
     @property

@@ -14,6 +14,7 @@ from typing import Literal, get_args
 
 import msgspec
 
+from evoring.evaluate.workers.cuda import a_kernel_has_failed
 from evoring.model.candidate import Structure
 
 Kind = Literal["fails", "crashes", "deadlocks"]
@@ -53,7 +54,8 @@ class Doubts:
             os.pwrite(self._slate, msgspec.json.encode(structure) + b"\n", 0)
 
     def hold_failure(self) -> None:
-        if self._slate is not None and self.report("fails", os.getpid()):
+        """A kernel that has failed here would take the caller's CUDA with it."""
+        if self._slate is not None and not a_kernel_has_failed() and self.report("fails", os.getpid()):
             while self._question("fails").exists():
                 time.sleep(LOOK_S / 5)
 
