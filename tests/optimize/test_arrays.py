@@ -54,6 +54,13 @@ def test_the_limits_count_all_arrays():
         Encoding(Choice([Array(5000), None]))
 
 
+@pytest.mark.parametrize("settings", [{"start": 1e6, "scale": 0.01}, {"low": 1e6, "high": 1e6 + 0.1}])
+def test_a_large_array_whose_steps_float32_would_lose_is_refused(settings):
+    Encoding(Array(1000, **settings))
+    with pytest.raises(InvalidInput, match=r"near 1e\+06 a step of 0.01 would not change them"):
+        Encoding(Array(1001, **settings))
+
+
 @pytest.mark.parametrize("size", [4, 2000])
 @pytest.mark.parametrize(("low", "high"), [(None, None), (0.1, None), (-np.inf, 0.1), (0.1, 0.3), (0.5, 0.5)])
 def test_the_function_gets_its_shape_within_the_bounds(size, low, high):

@@ -6,22 +6,11 @@ from random import Random
 import pytest
 
 from evoring import Array, FunctionProblem
-from evoring.model.generations import Draw, Score
+from evoring.model.generations import Score
 from evoring.model.search import ProblemSettings
 from evoring.optimize.methods import gradient
 from studies.optimize.operators import Owner
-
-
-def loss_of_the_centre(function, space, evaluations, noise):
-    """`noise(pair)` is added to each score."""
-    (problem := FunctionProblem(function, space)).use_settings(ProblemSettings(direction="minimize", noisy=True))
-    owner = Owner(problem.distribution, 1, Random(1))
-    for at in range(evaluations):
-        owner.advance(list, 0)
-        loss = problem.evaluate((sample := owner.sample()).structure, [owner.generation]).fitness
-        owner.scores.append(Score(0, sample.tag, noise(at // 2) - loss, 0))
-    centre = problem.distribution.sample(owner.generation, Draw(-1, 0))
-    return problem.evaluate(centre.structure, [owner.generation]).fitness
+from tests.optimize.fixtures.gradient import loss_of_the_centre
 
 
 def test_noise_that_a_pair_shares_does_not_shorten_the_steps():

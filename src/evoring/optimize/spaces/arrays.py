@@ -190,6 +190,12 @@ class LargeArrays:
 class LargeArray(ArrayPart):
     def __init__(self, space: Array, whole: LargeArrays, path: str) -> None:
         super().__init__(space, path)
+        least = np.spacing(np.abs(self.start).astype(SINGLE))
+        if (is_lost := (self.scale < least) & (self.low < self.high)).any():
+            raise InvalidInput(
+                f"{path} is large, so its numbers are float32, and near {self.start[is_lost][0]:g} a step of "
+                f"{self.scale[is_lost][0]:g} would not change them. Raise its scale, or search for an offset from there"
+            )
         self._whole, self._place = whole, slice(whole.size, whole.size + self.size)
         whole.parts.append(self)
         whole.size += self.size
