@@ -172,7 +172,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Breeding from fronts and niches](breeding-from-fronts.md) | One island in the order of NSGA-II; a model picks the trial that adds the most hypervolume |
 | | [The Python API](python-api.md), [the caller's function](the-callers-function.md), [its operators](operators.md), [CMA-ES](cma-es.md), [arrays](arrays.md), [batches](batches.md), [budgets of time](budgets-of-time.md), [one distribution](one-distribution.md) | A launcher process; fork first, ship if that fails; a surrogate that needs no state |
 | | [A program as the fitness](commands.md) | An isolated copy, a template that is read once, and the worker's own process group |
-| | [Long evaluations](long-evaluations.md) | Shared words and a shared folder; a model of the rungs; a race that is still lost |
+| | [Long evaluations](long-evaluations.md), [failed kernels](failed-kernels.md) | Shared words and a shared folder; a model of the rungs; a race that is still lost |
 | | [Editing a search](editing-a-search.md) | Points and earlier results enter as a fork's do |
 | | [The history](history.md), [a noisy winner](noisy-winner.md) | Plain files on two machines; successive halving, then a fresh measurement, as one value in the register |
 | | [The history in blocks](history-in-blocks.md), [the speed of commands](speed-of-commands.md) | Columns in frames with checksums, for 100,000 rows a second; refs from an index, and packs written meanwhile |

@@ -26,3 +26,16 @@ A recipe says nothing of bounds, so the numbers themselves are checked. At first
 ## Fewer leaders
 
 While a search improves, most results are among the best 1,000 so far, and each would write its weights three times. A run with large arrays therefore keeps 8 to 64 leaders by default, and one island of that size.
+
+## A tester's finds
+
+| Find | Cause | Outcome |
+|---|---|---|
+| An export lacked `array.npy` | The problem writes that file, and `--no-verify` runs none of its code. Nor can the folder of a call load it. `weights.bin` was the same, byte for byte | No loss. The manual says so |
+| An export has more than 64 entries | 2,039 after 45 s on three peers. Leaders are archived as the disk budget allows, and stay when they are displaced | As designed. The manual says so |
+| Steps too small for float32 | From 1e6 with a scale of 0.01, every sample was the start, and all 64 leaders tied | Refused |
+| A tiny `scale` | The spread never grows beyond its attempt's, and an attempt that gains never ends | Open |
+| A slow start without noise | The mean's steps have full length, so it first moves away from a good start. The spread halves only after a window with no gain | Open |
+
+On a sphere of 1,200 numbers, from 1 away in each, the centre's loss after 10,000 evaluations is 0.14 with the default scale of 0.17, 0.61 with 0.01, 0.96 with 0.001, and 8 with 3. From 0.001 away, a loss of 1e-6, it is 0.021 with the default, and 1.9e-7 with 0.0002.
+Both need the spread to follow the path of the mean, as in CMA-ES. That changes every search without noise, and has not been tried.

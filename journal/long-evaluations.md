@@ -119,8 +119,6 @@ This is asynchronous successive halving (Li et al. 2020). The rungs are at `prun
 its value is in the best third of the last 256 there, or if it has done two thirds of the steps of a whole one. A value that is not finite is pruned. Structures that
 you submit, and `points`, never are. You may raise `evoring.Pruned` yourself.
 
-## A real GPU is still untried
+## GPUs
 
-A trial on an H200 was prepared, but none could be had in four requests. Its cases were sharing, a failed kernel, a timeout in a kernel, and `minimize` after PyTorch, CuPy or JAX had used CUDA in the caller.
-
-Reading the code for it raised one doubt. An error that is raised replaces the worker, and so its CUDA context. One that the function catches does not, and nor does `Infeasible`, so a failed kernel would spoil that worker's later evaluations. The manual now says so. A call of `cuCtxSynchronize` after each evaluation should show a failed context. That was left out, since a wrong guess at its return values would replace every worker after every evaluation.
+[Failed kernels](failed-kernels.md) has what is known of them.

@@ -1,4 +1,4 @@
-"""Notices a failed CUDA kernel, after which every CUDA call of the process fails. See journal/real-gpu.md.
+"""Notices a failed CUDA kernel, after which every CUDA call of the process fails. See journal/failed-kernels.md.
 
 User code may catch that error, or return before it shows. It would then spoil all later evaluations of the worker.
 """
