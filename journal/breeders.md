@@ -85,6 +85,25 @@ A port from the manual alone ran on four machines in network namespaces. The rin
 - **A leaver knew of new rows by its count of evaluations,** so a last row with the purpose `breed` stayed on its disk. With only the first fix, 9 of 10 simulated drains lacked 1 to 4 rows. With both, none of the 10 differed. One of 10 leavers with 7 s to go still counted one cost that got no row, for a cause that was not found.
 - **A child that fails just before a kill is tried again,** and both rows had its cost. The second now has none.
 
+## One heir for each cost
+
+An heir whose claim is refused cannot tell whether another heir has won, and will write the row, or a stranger that bred the same structure. With a model that gives each answer four times, three simulated drains lacked 2 to 4 of 300 rows.
+
+| Option | Why not |
+|---|---|
+| The leaver writes the rows of refused children | Its grants lapse when it goes, so a stranger can still come first. And a retired peer writes nothing |
+| The leaver writes a row for every cost that it hands on | The child's own row and candidate would show no cost |
+| The first holder answers for all | If it is down, nobody does |
+| **The heirs first claim an id made of the child's and the leaver's** | Chosen, and the only one built. The winner makes the child its own, and the others drop it, as they did before |
+
+It needs no new message, and nothing new is saved. An outdated copy may name a child that the leaver has evaluated since, so its winner writes no duplicate's row. A copy is outdated if the ring credits the leaver with more than it shows.
+The rows then added up to the bill in all of 36 simulated drains of one or two peers, and in 3 on real processes. A claim in doubt is granted, so a partition, or an heir's crash in that second, can still give a cost two rows.
+
+## Answers of no use
+
+A `breed` that raised `Infeasible` every time spent the budget in silence. A new count would have changed the rows of progress, so it is reported among the causes of failure, which `status` and the end of a run already show.
+A tenth of a sound model's answers may be unusable, so that happens only before a peer's first usable answer, and after 16 in a row.
+
 ## In a backup
 
 A backup first left out the children that wait. A restored run counted the cost of 25 of 293 calls, and never evaluated them. Every inventory already had them in its saved states, so the seal now lists them with their receipts, and their parents among its results.
@@ -94,6 +113,7 @@ A backup first left out the children that wait. A restored run counted the cost 
 - **A fork of folders takes only each owner's own.** A copy may be older, and name children that have been evaluated since.
 - **Parents are not owed.** One may be a migrant whose weights nobody keeps. The child is then evaluated without parents, as it is in a fork that scores everything again.
 - **A restore whose cost is spent must wait for them.** The first sharing comes before the import, and would end the run. So while imports are owed, each peer reports one paid child.
+- **Breeders outlive their peer, so a stopped folder usually has answers that no state has.** After Ctrl-C that is every call that was under way, and a backup had neither their children nor their cost. The readers of folders now take them in as a resume would: all whose job no version lists as answered. They make no row for an unusable or duplicate one, since the ring may resume and write its own into the same backup.
 
 A live backup reads the counts before the last saved states. So a restored run of four peers with a budget of 220 said that it had spent 220, while its rows and the model's own log had 234. The cost now comes from those states, and the same trial ends at 220 in all three. The count of evaluations stays the earlier one, so that each has its row.
 

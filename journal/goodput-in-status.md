@@ -51,11 +51,26 @@ Before both, 8 seeds gave deviations of 0.59, 0.43 and 0.42 in the first three r
 
 The two that miss each lack 7 s of the evaluators' time. That fits one process which was killed before it had written a row, but was not confirmed.
 
+## Only the user's call
+
+An evaluation's seconds run from before its parents are read until its result is sealed. Ending them when the function returns halved the error at 5 ms, from 4.1 points to 2.3. That was not kept, since the pace of breeding needs the whole figure.
+So the call is timed apart, and a worker adds the difference to a word that it shares with its peer, which books it as `waiting`. A field of each result would have changed the spool. `minimize` computes large arrays inside `evaluate`, so it times the function within that, and the inner time counts.
+
+These are single runs of 25 s, on three cores of a shared machine, with a function that burns CPU and logs its own time. Each cell has `status`, and then the log.
+
+| Evaluations | Before | After |
+|---|---|---|
+| 50 ms, weights of 400 KB | 79.0, 76.5% | 84.0, 83.8% |
+| 5 ms | 82.3, 75.2% | 77.5, 76.7% |
+| 50 ms, weights of 8 MB | 75.1, 60.1% | 66.1, 65.7% |
+| 50 ms, `minimize` with an array of a million, read while it ran | 88.5, 77.3% | 80.5, 79.1% |
+
+The function's write to its log is in the call and not in the log. In the last row `status` also counts the evaluations under way, and the log does not. How much each explains was not measured.
+
 ## What is left
 
-- An evaluation's seconds include evoring's own 0.4 ms around the call, on those cores. Ending them when the function returns halved that, at 5 ms from 4.1 points to 2.3. It was not kept, since the pace of breeding is tuned to the same figure.
 - Nobody knows what a peer did between its last row and its crash. If that work is rolled back, it is missing from both the lost time and the total. With every peer crashing once a minute, and 40% of them losing their disks, the simulator's `status` was 1.1 points too high.
 - A process that dies before it has restored its islands leaves no row, and its time is not counted.
 - A structure that two peers have both evaluated counts twice.
-- What an evaluation did before a crash is lost, even if it resumes from a checkpoint. On three real peers with trainings of 20 s and four kills, `lost` was 11.7%, though each kill can have cost only a step of 0.5 s. The checkpoint's lock could keep the seconds up to its step, for the worker that resumes it to credit. That was not built.
+- What an evaluation did before a crash is lost, even if it resumes from a checkpoint. On three real peers with trainings of 20 s and four kills, `lost` was 11.7%, though each kill can have cost only a step of 0.5 s. The checkpoint's lock could keep the seconds up to its step, for the worker that resumes it to credit. That was not built, since it adds to what is stored, and the credit would have to be kept out of the last minute's shares.
 - With every peer crashing once a minute and evaluations of 4 s, the third seed that was tried is 1.5 points too high. Both are [known issues](../tests/known_issues/test_untrue_status.py).
