@@ -96,8 +96,11 @@ An heir whose claim is refused cannot tell whether another heir has won, and wil
 | The first holder answers for all | If it is down, nobody does |
 | **The heirs first claim an id made of the child's and the leaver's** | Chosen, and the only one built. The winner makes the child its own, and the others drop it, as they did before |
 
-It needs no new message, and nothing new is saved. An outdated copy may name a child that the leaver has evaluated since, so its winner writes no duplicate's row. A copy is outdated if the ring credits the leaver with more than it shows.
-The rows then added up to the bill in all of 36 simulated drains of one or two peers, and in 3 on real processes. A claim in doubt is granted, so a partition, or an heir's crash in that second, can still give a cost two rows.
+It needs no new message. An outdated copy may name a child that the leaver has evaluated since, so its winner writes no duplicate's row. A copy is outdated if the ring credits the leaver with more than it shows.
+The rows then added up to the bill in all of 36 simulated drains of one or two peers, and in 3 on real processes.
+
+Killing three heirs three times during the adoption showed an older fault: after a restart each took the saved children for its own, and the rows had up to 22 too many of 150. The first version made that 34, since an heir also adopts the copy again.
+So a child whose receipt is still to be claimed is saved with a negative number, which names the leaver, and a copy from before the heir's start counts as outdated. In 20 such runs, 5 are still off, by 6 at most. The likely cause is that a row and the state that drops its child are not saved together, and that a claim in doubt is granted.
 
 ## Answers of no use
 

@@ -12,7 +12,7 @@ from evoring.peer.ports import History
 from evoring.peer.search.islands import WIDE
 from evoring.proving.faults import Choice, Churn, Continue, Drain, Kill, Partition, PowerLoss, Stop, Terminate
 from evoring.proving.history import Evaluation
-from tests.peer.fixtures.breeders import Model, play
+from tests.peer.fixtures.breeders import Model, costs_in_rows, play, with_crashing_heirs
 from tests.peer.watched import events
 
 
@@ -98,16 +98,17 @@ def test_an_adopted_duplicate_has_its_cost_in_the_history(monkeypatch, at_s, vic
             self.new.add(number := 1 + len(self.bill) // 4)
             return evoring.Child([number, True], cost=1.0)
 
-    costs = []
-
-    def add(history, order, output, *_):
-        ids = (order.ids[job - order.job] for job in getattr(output, "jobs", [output.job]))
-        costs.extend(order.receipts.get(id, Receipt()).cost for id in ids)
-
-    monkeypatch.setattr(History, "add", add)
+    costs = costs_in_rows(monkeypatch)
     model, drain = Repeating(), Drain(at_s=at_s, victims=victims)
     _, counted = play(model, StopRules(cost=300), 160, (drain,), peers=3 + len(victims), slots=1, cost_s=3)
     assert sum(costs) == max(counted) == sum(model.bill) == 300
+    assert model.new <= model.evaluated
+
+
+def test_heirs_that_restart_do_not_each_take_a_leavers_children_for_their_own(monkeypatch):
+    """The leaver has over 20. A few rows still differ; see the known issues."""
+    costs, model = costs_in_rows(monkeypatch), with_crashing_heirs(at_s=35)
+    assert sum(costs) == pytest.approx(sum(model.bill), abs=10)
     assert model.new <= model.evaluated
 
 

@@ -353,6 +353,7 @@ class Node:
         known = self.ctx.config.former.credited(self.progress.accounts()).listed
         latest, before = dict(known).get(owner, account).totals, self.state.owed()
         is_current = latest.evaluations <= account.totals.evaluations and latest.cost <= account.totals.cost
+        is_current &= snapshot.manifest.head.stamp.time >= self.ctx.began  # or an earlier process may have adopted it
         self.state.adopt(snapshot, owner, is_current)
         self.adoption.defer(self.state.owed().keys() - before - {each.bundle for each in self.outbox.saved()})
         self.evaluates_until = max(self.evaluates_until, now())

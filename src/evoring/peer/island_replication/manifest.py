@@ -104,7 +104,7 @@ class VersionVector(Message, frozen=True):
 class Waiting(Message, frozen=True):
     """A child that has been bred but not evaluated."""
 
-    number: int  # of its evaluation's job, or one that no job has
+    number: int  # of its evaluation's job, or one that no job has. Negative: see `Child.payer`
     id: bytes
     structure: bytes
     parents: tuple[bytes, ...]  # refs

@@ -22,6 +22,7 @@ class Child(msgspec.Struct, eq=False, gc=False):
     tag: bytes = b""  # of a sample; see `sampler.py`
     receipt: Receipt | None = None
     true_id: bytes = b""  # while `id` is that of its receipt; see `State.adopt_paid`
+    payer: int = 0  # the former member that it is then from
     may_have_a_row: bool = False  # in the history, since it is from an outdated copy of a state
 
     @classmethod
@@ -33,7 +34,8 @@ class Child(msgspec.Struct, eq=False, gc=False):
     def waiting(self) -> Waiting:
         refs = tuple([parent.ref for parent in self.parents])
         id, progress = self.true_id or self.id, (self.restarts, self.has_advanced)
-        return Waiting(self.job or self.number, id, self.structure, refs, self.island, *progress, self.receipt)
+        number = ~self.payer if self.true_id else self.job or self.number
+        return Waiting(number, id, self.structure, refs, self.island, *progress, self.receipt)
 
 
 def receipts_of(children: list[Child]) -> dict[bytes, Receipt]:

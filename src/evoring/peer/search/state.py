@@ -133,14 +133,14 @@ class State:
         child = self.children[waiting.id] = Child.of(waiting, parents, self.new_number())
         return child
 
-    def adopt_paid(self, waiting: Waiting, parents: Parents, payer: bytes, is_current: bool) -> None:
+    def adopt_paid(self, waiting: Waiting, parents: Parents, payer: int, is_current: bool) -> None:
         """Several peers may be given this child, and one must answer for its cost, even if it turns out a duplicate.
 
         So they first claim an id that stands for its receipt. The peer that is granted that makes the child its own.
         """
-        if (id := hashlib.blake2b(waiting.id + payer, digest_size=ID_BYTES).digest()) not in self.children:
+        if (id := hashlib.blake2b(waiting.id + b"%d" % payer, digest_size=ID_BYTES).digest()) not in self.children:
             self.inherited.append(child := self.add_child(msgspec.structs.replace(waiting, id=id), parents))
-            child.true_id, child.may_have_a_row = waiting.id, not is_current
+            child.true_id, child.payer, child.may_have_a_row = waiting.id, payer, not is_current
 
     def forget(self, ids: Sequence[bytes]) -> None:
         """Children that have been counted, or that wait elsewhere from now on."""
@@ -371,8 +371,10 @@ class State:
         for waiting in snapshot.manifest.head.waiting:
             if all(ref in records for ref in waiting.parents):
                 parents = tuple(records[ref] for ref in waiting.parents)
-                if waiting.receipt and former is not None:
-                    self.adopt_paid(waiting, parents, b"%d" % former, is_current)
+                if waiting.number < 0:
+                    self.adopt_paid(waiting, parents, ~waiting.number, is_current=False)
+                elif waiting.receipt and former is not None:
+                    self.adopt_paid(waiting, parents, former, is_current)
                 elif waiting.id not in self.children and waiting.id not in self.islands:
                     self.inherited.append(self.add_child(waiting, parents))
 

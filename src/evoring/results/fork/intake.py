@@ -37,6 +37,7 @@ from evoring.results.seal.seal import PaidChild, Seal
 LOOK_S = 0.1
 RETRY_S = 2.0
 OLD_ARCHIVE_SHARE = 2 - LEADERS_SHARE  # with the new leaders, no disk then holds over twice its budget
+IMPORTED = 2**32  # as the payer of a child; no peer has that id
 
 Outcome = Literal["known", "added", "failed"]
 
@@ -290,7 +291,7 @@ class Intake:
     def add_paid_child(self, paid: PaidChild, parents: tuple[Record, ...], is_shared: bool) -> None:
         """It waits like an adopted child, so its cost is not counted again. Others may add one that `is_shared`."""
         waiting = Waiting(0, paid.id, paid.structure, (), paid.island, receipt=paid.receipt)
-        self._node.state.adopt_paid(waiting, parents, b"import", is_current=not is_shared)
+        self._node.state.adopt_paid(waiting, parents, payer=IMPORTED, is_current=not is_shared)
 
     @contextlib.asynccontextmanager
     async def with_bundles(
