@@ -765,3 +765,14 @@ The stand-ins of `test_hosting`, `test_updated_code` and `test_old_code` gained 
 - `test_a_launcher_leaves_the_file_server_in_peace` printed a line in several writes from several threads, and two lines mixed. It now makes one write.
 `test_many_cores_keep_it_going_with_late_results` demanded over 80 generations of the last run of CMA-ES. The first run converges, so that was a later one, and in 12 of 100 seeds it had begun too late. With its one seed, rounding decides: five of OpenBLAS's kernels gave 105 to 175. It now demands those 80 of the longest run (the least of those seeds is 161), and 240 of all together (the least is 328). Without the model's extra steps it fails.
 - `test_evorings_own_work_around_a_call_is_no_goodput` was a known issue, and passes now. Its limit of 0.2 ms could fail under load, so `tests/host/test_goodput.py` replaces it, with bounds that follow from the order of events.
+
+## The second reading of the last changes before 0.6.0
+
+A model that had made none of these read them. Each is as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| The restore of paid children moved from the known issues to `ring/test_breeders.py` | Stricter. The rows must still add up to the budget. `status` must now agree, each child must have a fitness and parents, and a spent budget is a second case. It sets the budget in the run file, which that case needs. It fails if the import drops the children, if it drops their parents, or if a spent run does not wait for them |
+| The stand-ins of `test_hosting`, `test_updated_code` and `test_old_code` | Set-up only. The cost of 0 meets no rule, and the id is the run's own, so each test takes the branch that it took before |
+| The wrapper of `test_fork_of_absent_volumes` passes keywords on | Set-up only. The folder is away during the same calls |
+| The expected failure on starved cores goes from 20 to 26 times the usual costs | Sound, since the old case moved to the suite with the same seed and demand. On five seeds, none needs `recover` at 14 or 20 times, and all do at 23 and 26. So the bug has only moved, and the suite's case has under 15% to spare: a change that costs more CPU in a wave will fail it |

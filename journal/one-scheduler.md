@@ -1,6 +1,6 @@
 # One scheduler for each link
 
-Batches and bundles now share one scheduler. **The design's single rule, the earliest deadline first, lost,** and most of the old rules stayed. All figures are simulated.
+Batches and bundles now share one scheduler. **The design's single rule, the earliest deadline first, lost,** and most of the old rules stayed. All figures are simulated, but for the last section.
 
 ## The problem
 
@@ -69,3 +69,17 @@ One wrong turn: the window's change first seemed to raise the ring's evaluations
 
 `test_lagging_weights.py` can still fail by chance. On one seed, a download timed out after the finish. Downloads were waiting for a fetch slot, or in the queue of the one peer that everyone was repairing from, though other sources were named.
 A fetch passes the waiting ones only if its *first* source is another lender. Beginning with the least asked source should mend that, and was not tried. `tests/known_issues/test_busy_lender.py` shows it.
+
+## On real links
+
+A tester ran seven real peers in network namespaces, on three cores, with `tc tbf` on each link in both directions. Children inherit random weights, and take 2 s. At one moment a machine was killed and wiped, one was drained, one got 60 s of grace, and eight submits were sent. Each case ran once.
+
+| Link, weights | The peer with notice | The drain | Entries, with all weights compared |
+|---|---|---|---|
+| 100 Mbit/s, 8 MB | Left in 22 s | 22 s | 25; none lost or wrong |
+| 30 Mbit/s, 8 MB, three zones | Gave up after 43 s, and stayed a member | 70 s | 20; likewise |
+| 100 Mbit/s, 30 MB | Likewise | 80 s | 20; likewise |
+
+The submits took 13 to 20 s in the first case. In the others, most were refused, as P1 demands of a holder whose entries need over 30 s. The best never fell. A leaver stops trying at 70% of its grace, so both that gave up left 17 s unused.
+
+`status` gave two bad pieces of advice. It said to wait for a leaver that had long exited, which is mended. And for about 20 s it reported `no_progress`, and advised checking the firewall or restarting, when the links were only full. That advice now names a full link first.

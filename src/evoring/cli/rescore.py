@@ -29,7 +29,6 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.uptake import ANSWER_S, PAUSE_S, THREADS, Uptake, require_the_run
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
 from evoring.model.files import STORE, load_run, load_search, write_private, write_run
-from evoring.model.health import health
 from evoring.model.search import Run, Search, StopRules, configured
 from evoring.model.syncing import sync_name
 from evoring.model.views import Status
@@ -81,7 +80,7 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
         if note.settings:
             client.configure(note.settings)
         _note_of(run).unlink()
-        say(f"The ring goes on as run {run.run_id}. {health(client.status()).headline}")
+        say(f"The ring goes on as run {run.run_id}. `evoring status` follows its import.")
     if missing := sorted(note.addresses.keys() - arrived.keys()):
         raise Unsure(f"of the old run, {words.named(missing)} did not come yet. Each follows once its launcher can")
 

@@ -26,6 +26,7 @@ TIMEOUTS = 3  # since a result may be evaluated again before it is handed over
 UNHEARD_S = 36.0
 RESTART = "Their logs may say why. Restart them: they lose nothing by it."
 NETWORK = "See that they can reach the other peers, and be reached, by TCP as well as UDP. Or else restart them."
+LINKS = f"If large weights fill the links, as while peers leave, wait. {NETWORK}"
 
 
 class Sign(NamedTuple):
@@ -102,8 +103,8 @@ class Watchdog:
         if silent := list(self.unheard() | flagged(Flag.UNHEARD) & members.up):
             yield views.Obstacle("no_progress", "Peers are up, but no news of their work arrives.", silent, NETWORK)
         for lack, message, remedy in (
-            (Flag.NO_COPIES, "No other peer takes a copy of these peers' islands.", NETWORK),
-            (Flag.NO_DELIVERIES, "The results of these peers do not reach the archive.", NETWORK),
+            (Flag.NO_COPIES, "No other peer takes a copy of these peers' islands.", LINKS),
+            (Flag.NO_DELIVERIES, "The results of these peers do not reach the archive.", LINKS),
             (Flag.NO_WORK, "Peers that should be at work have finished nothing for too long.", RESTART),
         ):
             if peers := list(flagged(lack) & members.up):
