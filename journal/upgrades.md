@@ -25,6 +25,22 @@ TLS on that port, so the client's choice was deleted. The price is a handshake f
 
 A browser cannot be given the run's authority, so the dashboard does use a challenge. It guards only the viewing key, against accident.
 
+## 0.6.0 against real installs
+
+Each of the five earlier releases was installed in an environment of its own, and wrote the data. Its own export, history or `load` was then compared with this release's, entry by entry, with the hashes of the weights. That was done before and after a resume.
+
+| Written by | Data | Lost or changed |
+|---|---|---|
+| All five | A ring of three, finished, and killed just after a submit; a finished pitch search | Nothing |
+| 0.4.0 and 0.5.0 | Those rings have two objectives, niches and weights of 2 MB. Their backups were read, restored, and added to | Nothing |
+| The last four | `minimize`, finished and killed; noisy since 0.3.0, and with objectives since 0.4.0 | Nothing |
+
+Two differences are harmless. The history of 0.3.0 and before spelled `1e-07` for today's `1e-7`. And where `ec17ae2` had evaluated one structure on two peers, with the same result, an export may name the other peer.
+The programs and commands of 0.5.0's manual run unchanged, by that release's own `tests/docs/test_examples.py`.
+
+The sample of format 6 could not be one ring. Large weights turn the wide island off, and objectives rule out a distribution, so three searches of one peer lie beside it.
+Only the problem can read a distribution, so the test asks it for samples and compares their mean loss. The ring's writer ends with children that are worse than their parents: once it left a record without its repeat, as we suppose, and no list at rest became exact.
+
 ## Each upgrade step of 0.4.0 has a test
 
 The rows are those of [the changelog](../CHANGELOG.md#upgrade-from-030). Tests are named as in the next section.

@@ -23,7 +23,9 @@ def played(contest, draw, sign=1.0):
     return contest
 
 
-@pytest.mark.parametrize(("size", "rounds", "leaders"), itertools.product([20, 128, 8192], [2, 3, 99], [1, 2, 5, 64]))
+@pytest.mark.parametrize(
+    ("size", "rounds", "leaders"), list(itertools.product([20, 128, 8192], [2, 3, 99], [1, 2, 5, 64]))
+)
 def test_the_truly_best_wins_within_the_size(size, rounds, leaders):
     begun = Contest().begun(IDS[:leaders], Plan(size, rounds, 1), 1.0)
     ended = played(begun, lambda id: float(id[0]))
