@@ -85,6 +85,6 @@ argument was documented as `log`.
 If your program has such threads or connections and the function fails, crashes or deadlocks, `minimize` finds out whether the fork is to blame. For that it
 may call the function once in your own process. If so, it sends the function to new processes with cloudpickle, and goes on there if they give the value of the plain call.
 Otherwise it refuses. New processes import your modules afresh, get the values that the function names in them, and each hold a copy of the data.
-A function that polls for a lost thread is not recognised, and times out. CUDA is untested.
+A function that polls for a lost thread is not recognised, and times out. CUDA [has since been tried](failed-kernels.md#the-other-cases).
 
 With an array of 800 MB and four workers, a search takes 0.95 GB in all (`python -m studies.optimize.memory`). `python -m studies.optimize.callers` tries the cases above.
