@@ -97,6 +97,18 @@ The first three open seeds have [tests](../tests/known_issues/test_open_seeds.py
 | 862000981 | `front` calls itself incomplete in a calm ring. It is untraced |
 | 862001867 | Peers miss their notice. It is untraced |
 
+### Seeds from 910000000
+
+These four were traced on the tree of "Have a drill recover a ring that lost most disks at once, and call no ring healthy above an obstacle", or just after. The checker finds no lost result in them.
+None is mended, and none has a test.
+
+| Seed | What |
+|---|---|
+| 910040257, `--elastic --zones` | **`status` advises `recover` though a majority runs.** The third peer had no config on its disk, and may take its id only once it has passed its check. That ended 11 s after its launch, and 0.8 s after the advice. The delay is that of one evaluation, apparently the draw of a noisy function. So the status was true. The checker allows for a check only if `fitness_checking` was logged, and here it was not |
+| 910040201, `--elastic --zones` | **The run never finishes.** Three stand-ins took one id in `recover`s at the same moment, and the history forked. The peer that answered the stop logged `forked` a second later, and the stop went with its history. Its status says to check the stop rules, and the simulated operator does not stop the run again |
+| 910040129, `--elastic --zones` | **The finish is 29 s late, with evaluations of 120 s.** Five peers adopted the unrepeated record of a retired one. Peer 6, with one evaluator, was given its turn to repeat it 18 s before the others' repeats passed, apparently since those were overdue. A repeat is not abandoned when its record passes elsewhere, so it held the finish up for 222 s |
+| 910030179, `--zones` | **Two peers of a smaller side idle for about 20 s (P7).** Each had just begun about 50 evaluations with weights of 20 MB, while 40% of packets were lost. They went on 7 and 8 s after the loss ended, about the time that 1 GB takes on their links. That they waited for copies is inferred from this |
+
 ### Just before them
 
 On `13f45e2c`, at least 303 seeds ran, from 840100000, 840200000 (`--elastic`), 840300000 (`--zones`) and 840400000 (both). Only 840100045 fails, with "a row is written before its bundle is here".
@@ -314,7 +326,11 @@ We suspected [the batches](orders.md), and traced no failure to them. Each *quie
 ## A dashboard that misses the last best
 
 `test_a_reload_keeps_the_candidate_and_the_page_sees_evoring_run_finish` failed once on `62818f86`, at a load of 70 on 32 cores. The page said that the best could not be read, which is no wrong answer.
-Probably the last read took longer than its 0.2 s, and the peers had exited before the next.
+It is [mended](dashboard.md#seeing-the-finish).
+
+`test_files_ancestors_a_stuck_peer_and_a_restart` failed once under load, and that is open. For at least the last 49 s of its wait, the headline said "needs attention" where it should have named a stuck peer. The obstacle was not recorded.
+The saved rows from that time have no flag and fresh counts, no entry was lost, and the ring was healthy when started again. What is left, by elimination only, is `lost_leaders` from an outcome of the poll that was not renewed.
+41 runs of that step under load did not repeat it. Two showed `slow_disk` for a few seconds, which also takes the headline.
 
 ## A fixed roster
 
