@@ -763,7 +763,7 @@ The stand-ins of `test_hosting`, `test_updated_code` and `test_old_code` gained 
   We first blamed a port, since the message ended in "Connection refused", but that was only the last refusal before the peer came up.
 - `test_votes_of_a_laptop` and `test_rescoring_in_place` reserved one port for several peers, which take consecutive ones. They now reserve them all.
 - `test_a_launcher_leaves_the_file_server_in_peace` printed a line in several writes from several threads, and two lines mixed. It now makes one write.
-`test_many_cores_keep_it_going_with_late_results` demanded over 80 generations of the last run of CMA-ES. The first run converges, so that was a later one, and in 12 of 100 seeds it had begun too late. With its one seed, rounding decides: five of OpenBLAS's kernels gave 105 to 175. It now demands those 80 of the longest run (the least of those seeds is 161), and 240 of all together (the least is 328). Without the model's extra steps it fails.
+`test_many_cores_keep_it_going_with_late_results` demanded over 80 generations of the last run of CMA-ES. The first run converges, so that was a later one, and in 12 of 100 seeds it had begun too late. With its one seed, rounding decides: five of OpenBLAS's kernels gave 105 to 175, and Python 3.14 with its numpy gave 1. It now demands those 80 of the longest run (the least of those seeds is 161), and 240 of all together (the least is 328). Without the model's extra steps it fails.
 - `test_evorings_own_work_around_a_call_is_no_goodput` was a known issue, and passes now. Its limit of 0.2 ms could fail under load, so `tests/host/test_goodput.py` replaces it, with bounds that follow from the order of events.
 
 ## The second reading of the last changes before 0.6.0
