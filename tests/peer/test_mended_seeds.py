@@ -9,7 +9,16 @@ from evoring.proving.scenario import load
 from evoring.proving.sim import simulate
 
 
-@pytest.mark.parametrize("name", ["idle-smaller-side", "late-recount", "incomplete-front", "repeats-of-each-objective"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "idle-smaller-side",
+        "late-recount",
+        "incomplete-front",
+        "repeats-of-each-objective",
+        "restarted-before-admission",
+    ],
+)
 def test_a_mended_scenario_keeps_every_promise(name):
     run = simulate(load(str(Path(__file__).with_name(f"{name}.toml"))))
     assert not (run.errors or run.report.not_applied or any(each.breaches for each in run.report.verdicts)), run.failure

@@ -45,6 +45,8 @@ class WhoHas(Query[bytes], frozen=True):
 def likely_sources(ctx: Context, record: Record) -> list[int]:
     """Its entry's holders and its maker, in any order, so that they share the load."""
     members, origin = ctx.members, record.open().origin
+    if not ctx.config.spans:  # a peer that waits to be let in can have entries before it knows of any member
+        return []
     holders = itertools.islice(members.holders(members.position_of(record.id)), ctx.run.archive.copies)
     peers = list(dict.fromkeys([*holders, *filter(members.is_alive, [origin.peer] if origin else [])]))
     ctx.rng.shuffle(peers)
