@@ -110,6 +110,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
 | | [Against pygmo and Propulate](against-other-tools.md) | Time to the answer on real processes, and a check of the simulator |
 | | [Earlier figures](earlier-figures.md) | The tables for 512 cores, and for growing and shrinking |
+| | [The figures of 0.4.0](figures-of-0.4.0.md) | The tables for 600 one-core peers, a real zone's loss and the simulator at full size |
 | | [The figures before 0.4.0](figures-before-0.4.0.md) | The tables for 152 cores, Ray, many readers and long runs |
 | | [0.4.0 against 0.3.0 and Ray](release-against-ray.md) | Every timed run, and what got slower |
 | Proof | [Bugs, one by one](bugs/README.md) | How each showed, its cause, its fix and its test |

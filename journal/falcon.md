@@ -90,7 +90,7 @@ With 2,000 peers the check for late retirements was too slow, and was switched o
 
 ## At full size
 
-[The figures](../docs/performance.md) each name their commit. No run breached a promise. Everything in this section is simulated.
+[The figures](figures-of-0.4.0.md#simulated-at-full-size) each name their commit. No run breached a promise. Everything in this section is simulated.
 
 ### Reads across far zones
 

@@ -11,7 +11,7 @@ One machine has 32 cores, one disk and no network, and the simulator charges a g
 3. **Do the leavers of `falcon` hand over in the time that the shipped Kubernetes manifest gives them?** The first run raised this. It had the scenario's 7 s, where the manifest allows 9.8 s, and 17 peers shared each machine's link and disk.
    The second has the release's code, 9.8 s, and the same 144 cores as 36 machines.
 
-[Performance](../docs/performance.md) has the tables. The three clusters took 15, 128 and 15 core-hours.
+[The figures of 0.4.0](figures-of-0.4.0.md) have the tables. The three clusters took 15, 128 and 15 core-hours.
 
 ## `kestrel`
 

@@ -17,7 +17,7 @@ These are the [twelve PA-28 flights](search-quality.md#pitch-on-real-flights), w
 0.5.0 (`84282b87`) and `d88120d0` ran in turn, each ring with its own seed. A client read the best network four times a second. The clock starts when the ring begins to search.
 
 Errors are mean squares, in square degrees. The *target* is the median of 0.5.0's final validation errors, 0.5147. The best network is that of the highest fitness, which charges for inputs, so its validation error can rise.
-Three runs show only large differences. Ten rows ahead, where [searches overfit](overfitting.md#on-the-test-flights), was not measured, nor were longer runs or peers of several cores.
+Three runs show only large differences. Longer runs and peers of several cores were not measured. Ten rows ahead, where [searches overfit](overfitting.md#on-the-test-flights), is [below](#the-candidate-in-turn).
 
 ## With the default settings
 
@@ -78,7 +78,32 @@ These have `{"founders": 8, "wide": false}`. They ran on a third machine, with n
 
 All three meet the target, with averages as good as the defaults give in twice the time. We expected them to match 0.5.0 with 8 founders. They are slower, and their best networks are worse, which is not traced and may be chance or the machine.
 
+## The candidate in turn
+
+That pair, *few* below, then ran against both versions' defaults (`ed9cc897` and 0.5.0). The host took 11 to 17% of the cores in the first round, and under 0.3% in the others. Each cell has the three rounds in order.
+The first case ran in turn, with 32 peers for 100 s. In the others the three rings ran side by side for 80 s, with 10 peers each, and changed cores in each round. Nothing had been tuned on those two.
+The target is again the median of 0.5.0's final validation errors. Times may be up to 2 s late.
+
+| Case; target | Ring | Seconds to the target | Final validation error | Test error: the best | The average |
+|---|---|---|---|---|---|
+| PA-28, one row ahead; 0.5152 | 0.5.0 | 91, 66, 47 | 0.521, 0.515, 0.509 | 0.375, 0.373, 0.364 | 0.353, 0.351, 0.355 |
+| | Now | 67, 53, 61 | 0.497, 0.504, 0.499 | 0.359, 0.357, 0.355 | 0.352, 0.354, 0.352 |
+| | Few | 46, 8, 18 | 0.510, 0.494, 0.500 | 0.365, 0.355, 0.355 | 0.353, 0.349, 0.348 |
+| PA-28, ten rows ahead; 6.145 | 0.5.0 | Never, 65, 56 | 6.22, 6.14, 5.92 | 4.60, 4.62, 4.39 | 4.22, 4.24, 4.23 |
+| | Now | 83, 55, 80 | 6.13, 5.88, 6.12 | 4.49, 4.63, 4.56 | 4.24, 4.34, 4.27 |
+| | Few | 14, 31, 12 | 5.76, 5.92, 5.79 | 4.79, 4.50, 4.66 | 4.33, 4.21, 4.28 |
+| Three flights of an SR22, one row ahead; 0.1275 | 0.5.0 | Never, 57, 68 | 0.1281, 0.1275, 0.1269 | 0.0642, 0.0601, 0.0621 | 0.0586, 0.0587, 0.0600 |
+| | Now | 80, 55, 46 | 0.1266, 0.1245, 0.1247 | 0.0614, 0.0606, 0.0585 | 0.0594, 0.0577, 0.0562 |
+| | Few | 42, 50, 14 | 0.1245, 0.1253, 0.1216 | 0.0590, 0.0630, 0.0590 | 0.0579, 0.0625, 0.0587 |
+
+**Few founders reach the target first in all nine rounds.** On the case that suggested them they meet both targets. With the defaults, this release is again no quicker than 0.5.0, and ends lower.
+
+The test errors do not follow. In both new cases the average, which `predict` uses, is 1.0% worse than 0.5.0's in the mean of three runs. On the SR22 it is 3% worse than with the present defaults, through one run whose average was hardly better than its best network.
+Ten rows ahead, the lowest validation error has the highest test error, so there a quicker search only overfits sooner. The present defaults' average is also 1.3% worse than 0.5.0's there. The ranges of few founders overlap the others' in both cases, so their 1% may be chance.
+
 ## The decision
 
-No default has changed. Fewer founders alone meet the target for time in the median, and seem to cost 1.5% in the average's test error. With the wide island off as well, that cost did not show, so this pair is the best candidate for pitch's default.
-It should first run in turn with 0.5.0, on other flights and ten rows ahead. Also untried are a start that is counted for the whole ring, and a wide island that waits until the cheap rounds are over.
+No default has changed, and the target for time stays missed with the defaults. The rule was to take the pair if it won on time with a test error that is no worse, and the two new cases do not show the second.
+What it saves is about 45 s, once, in a search that is meant to run for weeks. What it risks is the variety of the average, for the whole run, and most on a few peers, which was not measured. The manual names the pair for short searches.
+
+Untried are a start that is counted for the whole ring, which would keep the variety and shorten with more cores, and a wide island that waits until the cheap rounds are over.
