@@ -143,6 +143,14 @@ Seed 913000205, with `--peers 1-12`, kept 23 unnamed bundles. That was the simul
 
 The excuse of `953f3e3a` for a restart was too wide: it began when the record was found, however much later its finder crashed. It now begins at the crash, and the three seeds still pass on `e6771fb2`.
 
+## Three seeds from 910000000
+
+| Seed | What it was |
+|---|---|
+| 910040223, `--elastic --zones` | Mended. A retired peer came back under a new id while an evaluation of 90 s still ran. The new node did not know that job, so it deleted the parent's weights. Nothing was lost, since that result is ignored anyway. The evaluator now names the parents of its jobs |
+| 910010143 | A false alarm of P1. The ring had rightly counted 31 lost entries. At 78.5 s a peer found one of them on its islands and archived it again, and the count fell to 30 at 83.94 s, well within the promised 12 s. The audit had asked at 83.89 s. The checker does not allow for an entry that comes back, and was not changed |
+| 910010039 | A peer found its database damaged while it had unsaved results, and got SIGTERM before it had restored its state. It rightly exited with an error, but blamed a disk that did not respond. It now names the damage. The checker excuses that exit only for a disk that is full, failing or slow, and was not changed |
+
 ## After 0.4.0
 
 On `6b307f9d`, 14 of 3,799 fresh seeds failed. Each is 60048772 and the four digits below. Those of the first three rows pass on that commit with only the fixes of those rows.

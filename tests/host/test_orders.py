@@ -21,7 +21,7 @@ from evoring.evaluate.workers.spool import Spool
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
 from evoring.peer.orders import WITHDRAWN, Breed, Failed
-from tests.host.fixtures.evaluator import PID, a_pool, job, parent
+from tests.host.fixtures.evaluator import PID, a_pool, collect, job, parent
 from tests.host.fixtures.orders import logged, order
 from tests.host.support import HERE, on_uvloop, until, wait_for
 
@@ -252,7 +252,7 @@ async def test_kills_at_any_moment_cost_at_most_the_evaluation_in_flight(tmp_pat
 
 DOOMED = """
 import asyncio, pathlib, sys
-from tests.host.fixtures.evaluator import a_pool
+from tests.host.fixtures.evaluator import collect, a_pool
 from tests.host.fixtures.orders import logged, order
 async def main(folder):
     with a_pool(folder, workers=2) as pool:
@@ -307,3 +307,12 @@ def test_no_change_to_a_parents_structure_reaches_the_next_call(nest):
     copy = copier(msgspec.json.encode(structure := nest([0.5] * 200)))
     ruin(copy())
     assert copy() == structure
+
+
+@on_uvloop
+async def test_a_pool_names_the_parents_of_a_job_until_its_outcome(tmp_path):
+    with a_pool(tmp_path) as pool:
+        pool.submit([job(1, "Result(1)", [parent(1), parent(2)])])
+        assert pool.parents() == [parent(1), parent(2)]
+        await collect(pool, 1)
+        assert pool.parents() == []

@@ -172,3 +172,20 @@ def test_a_lost_state_that_turns_up_is_never_counted_twice(seed):
     ends = sorted(each.end for each in run.history.all(Evaluation))
     assert any(forgotten for _, forgotten, _ in counts) and not counts[-1][1]
     assert [time for time, _, count in counts if count > bisect.bisect(ends, time)] == []
+
+
+def test_an_exit_during_the_restore_after_a_rebuild_names_the_damage():
+    damaged = []
+
+    def look(stage, machines):
+        node = machines[0].processes[0].peer.node if machines[0].processes and machines[0].processes[0].peer else None
+        if not damaged and node and node.evolving and node.state.made > 20 and node.replicator.has_unsaved_results:
+            damaged.append(node)
+            stage.clock.post(stage.now(), machines[0].processes[0].loop, node.ctx.store.damaged.set)
+        elif len(damaged) == 1 and node is not damaged[0] and node.loaded:
+            damaged.append(node)
+            machines[0].terminate()
+
+    faults = (Partition(at_s=0, for_s=15, victims=(0,)),)
+    run = watch(calm(peers=3, islands=SMALL, duration_s=15, faults=faults), look, 0.05, must_pass=False)
+    assert run.history.all(Exit)[0].error.endswith("they are lost: its database was found damaged")

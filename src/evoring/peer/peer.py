@@ -123,9 +123,12 @@ class Peer:
             if may_go_on and not goes_on and self._leave_until and (admitted or not ctx.config.is_former(ctx.me)):
                 lifecycle.note_not_left("it was given a new id too late" if admitted else "it could not read its disk")
             if self._shut_down.is_set() and not goes_on and has_lost_results:
+                silent = (
+                    "its database was found damaged" if rebuilt and not has_reported else "its disk does not respond"
+                )
                 message = (
                     f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they "
-                    f"are lost: {ctx.store.trouble or 'its disk does not respond'}"
+                    f"are lost: {ctx.store.trouble or silent}"
                 )
                 ctx.log("unsaved", message=message)
                 raise Unsaved(message)

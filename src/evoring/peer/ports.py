@@ -140,6 +140,9 @@ class Evaluator(Protocol):
     def held_failures(self) -> int:
         """How many jobs have failed, and wait for their slots to show with another job that they can evaluate."""
 
+    def parents(self) -> list[Record]:
+        """Of the jobs that have no outcome yet. A job may outlast the node that has ordered it."""
+
     def submit(self, jobs: Sequence[Job]) -> None:
         """Never blocks."""
 

@@ -139,6 +139,10 @@ class WorkerPool:
     def held_failures(self) -> int:
         return sum(len(slot.outcomes.verdicts) for slot in self._slots)
 
+    def parents(self) -> list[Record]:
+        pending = self._queue.pending.items()
+        return [each for job, posted in pending for each in posted.order.parents[job - posted.order.job]]
+
     async def outputs(self) -> list[Output]:
         await self._has_outputs.wait()
         self._has_outputs.clear()

@@ -171,8 +171,9 @@ class Breeder:
 
     @property
     def parents(self) -> list[Record]:
-        """Of the children that are being bred."""
-        return [each for job, (order, _) in self._breeding.jobs.items() for each in order.parents[job - order.job]]
+        """Of the children that are being bred, and of all the evaluator's jobs."""
+        bred = (each for job, (order, _) in self._breeding.jobs.items() for each in order.parents[job - order.job])
+        return [*bred, *self._evaluator.parents()]
 
     def _held_back_share(self) -> float:
         is_held_back = self._replicator.lacks_room or self._migration.is_behind or self.weights.waiting

@@ -282,6 +282,10 @@ class Evaluator:
     def held_failures(self) -> int:
         return 0
 
+    def parents(self) -> list[Record]:
+        orders = (job for some in (*self.queues, *(each.orders for each in self._workers)) for job in some)
+        return [each for order in orders for parents in order.parents for each in parents]
+
     def submit(self, jobs: Sequence[Job]) -> None:
         for job in jobs:
             if self.files and not self.files.open_parents(job):
@@ -423,6 +427,10 @@ class _Worker:
         self.recent: deque[bytes] = deque(maxlen=records.RECENT)
         self._unlogged: list[Evaluation] = []
         self._load()
+
+    @property
+    def orders(self) -> list[Job]:
+        return [*(self._running or ()), *self._rest, *filter(None, [self._doubted])]
 
     @property
     def busy_since(self) -> float:
