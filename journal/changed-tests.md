@@ -776,3 +776,21 @@ A model that had made none of these read them. Each is as strict as before, or s
 | The stand-ins of `test_hosting`, `test_updated_code` and `test_old_code` | Set-up only. The cost of 0 meets no rule, and the id is the run's own, so each test takes the branch that it took before |
 | The wrapper of `test_fork_of_absent_volumes` passes keywords on | Set-up only. The folder is away during the same calls |
 | The expected failure on starved cores goes from 20 to 26 times the usual costs | Sound, since the old case moved to the suite with the same seed and demand. On five seeds, none needs `recover` at 14 or 20 times, and all do at 23 and 26. So the bug has only moved, and the suite's case has under 15% to spare: a change that costs more CPU in a wave will fail it |
+
+## The second reading of the changes on the day of 0.6.0
+
+A model that had made none of these read them.
+
+| Change | Verdict |
+|---|---|
+| `test_many_cores_keep_it_going_with_late_results` | As strict about what it is for. The demand on the fitness and the 80 generations stay, and the sum of 240 is new. It no longer asks them of the last run, which may begin at any time. A stall of only a later run is now caught by the sum alone |
+| `test_with_every_disk_full_evaluation_waits…` removes the spool's older file | As strict: every assertion stays. The loss that it reports is now made by the test, and no longer by the spool's lap |
+| The drill runs `recover` | Weaker in one case, and otherwise as strict. The checker is unchanged, and a ring that has lost at most half of its disks gets no help. But the drill counts disks over the whole scenario. So a ring that lost most of them one by one, and wrongly asked for `recover`, would get it too. Only its refusals until then could fail that drill, since no check judges the advice of `lost_disks`. The simulator's operator follows the same advice |
+| `test_evorings_own_work_around_a_call_is_no_goodput` gives way to `host/test_goodput.py` | Sound, but narrower. Its bounds are exact, where the old one allowed 0.2 ms. They cover the reading of a result and the making of an argument, in a worker. Neither follows large weights through to `status`, as the old one did |
+| Two known issues of paid children moved to the suite | Stricter. One now demands the whole line of `status`. The other has three cases, and demands that every new child is evaluated |
+| `loss_of_the_centre` moved to a fixture | The same calls for every test that passes `noise` |
+| Ports in a row, one write for each line, a list for `parametrize` | Set-up only |
+| The stored sample's problem has costs, notes and breeders | Set-up of format 6 only. The older samples and their answers are untouched |
+
+The same model then marked `test_files_ancestors_a_stuck_peer_and_a_restart` as `deadline`, which puts its folders in memory. No assertion or limit changed.
+It demands a headline that a slow disk rightly takes. Its one failure was [the product's fault](bugs/busy-evaluators-said-to-idle.md), and has a test of its own in virtual time.

@@ -845,3 +845,4 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The checker raised false alarms about replaced zones and full disks](false-alarms-of-zones-and-full-disks.md)
 - [Simulated loss outlasted its fault](simulated-loss-outlasts-its-fault.md)
 - [A drill failed a ring that rightly waited for `recover`](drill-has-no-operator.md)
+- [`status` blamed the disk while the evaluators were busy](busy-evaluators-said-to-idle.md)

@@ -234,6 +234,25 @@ def test_status_names_what_keeps_evaluators_idle_until_it_is_faster(monkeypatch,
     assert follow(scenario, script)[1] == [{kind}, set()]
 
 
+def test_status_does_not_blame_a_disk_whose_syncs_leave_the_evaluators_busy(monkeypatch):
+    """Several quick results then wait for their syncs at any time, but so do more orders for the evaluator."""
+    adopt = bundles.Bundles.adopt
+
+    async def adopt_slowly(self, bundle):
+        await asyncio.sleep(0.2)
+        return await adopt(self, bundle)
+
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        return await machines[0].request("status", None)
+
+    monkeypatch.setattr(bundles.Bundles, "adopt", adopt_slowly)
+    scenario = heavy(3, size=1000, cost_s=0.05, duration_s=16)
+    workload = replace(scenario.workload, trend=100.0, rediscover_share=0.0)
+    status = follow(replace(scenario, workload=workload, ring=replace(scenario.ring, evaluators=1)), script)[1]
+    assert status.goodput > 0.8 and "slow_disk" not in [each.kind for each in status.obstacles]
+
+
 def test_a_replaced_process_hands_over_the_bytes_of_what_it_made_while_cut_off():
     faults = (
         Partition(at_s=4, for_s=20, victims=(0,)),

@@ -51,6 +51,7 @@ def search(tmp_path):
     return search
 
 
+@pytest.mark.deadline  # a busy disk rightly takes the headline, and long jobs put off the verdict of `stuck`
 def test_files_ancestors_a_stuck_peer_and_a_restart(tmp_path, new_ring, search, browser):
     ring = new_ring(search, 3)
     ring.start()

@@ -85,7 +85,9 @@ class Breeder:
             ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration, calls
         )
         self.gains = self._outcomes.gains
-        self.weights = Weights(ctx, evaluator, state, replicator.holders, self._take, self._held_back_share)
+        self.weights = Weights(
+            ctx, evaluator, state, replicator.holders, self._take, self._held_back_share, lambda: self.begun
+        )
         self.weights.dispatch = self._dispatch
         self._paused = self._rests = self._is_running = False
         self._counted = 0, 0  # evaluations and cost, when outputs were last taken

@@ -55,10 +55,12 @@ class Weights:
         holders: Callable[[], list[int]],
         on_outputs: Callable[[list[Output]], None],
         held_back_share: Callable[[], float],
+        begun: Callable[[], int],
     ) -> None:
         """`holders()` have copies of the islands. `on_outputs` gets those that were held back.
 
         `held_back_share()` is the share of the evaluators that the copies keep idle.
+        `begun()` counts the evaluations that have been ordered, and whose outcomes have not been passed on.
         """
         self.given_up = 0  # results of this peer whose bytes it could not get back
         self.waiting: dict[int, Job] = {}  # orders, by their first job
@@ -71,6 +73,8 @@ class Weights:
         self._on_outputs = on_outputs
         self._last_held: asyncio.Task[None] | None = None
         self._held_back_share = held_back_share
+        self._begun = begun
+        self._held = 0  # outcomes that wait for a sync, their own or an earlier one
         self._syncing: dict[int, float] = {}  # by job: when that sync is overdue
         self._idle_shares = dict.fromkeys((Limit.LINK, Limit.DISK), 0.0)  # lately
         self._mending: set[Bundle] = set()
@@ -123,13 +127,16 @@ class Weights:
         await self._bundles.in_use.wait()
         while True:
             self._look_for_the_lacking()
-            syncing_share = min(max(len(self._syncing) - AHEAD_JOBS, 0) / max(self._evaluator.slots, 1), 1.0)
+            slots = max(self._evaluator.slots, 1)
+            idle = min(slots, slots - (self._begun() - self._held), len(self._syncing) - AHEAD_JOBS)
+            syncing_share = max(idle, 0) / slots
             for limit, share in ((Limit.LINK, self._held_back_share()), (Limit.DISK, syncing_share)):
                 self._idle_shares[limit] += (share - self._idle_shares[limit]) / LOOKS_AVERAGED
             await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
 
     async def _pass_on(self, output: Output, before: asyncio.Task[None] | None) -> None:
         record, made = None, 0.0
+        self._held += 1
         if isinstance(output, Evaluated) and output.kept:
             record, made = output.record, output.began[0] + output.seconds[0] + HAND_OVER_S
         with self._bundles.holding([bundle := record.bundle if record else None]):
@@ -143,6 +150,7 @@ class Weights:
                 del self._syncing[output.job], self._state.unsynced[output.job]
             if before:
                 await before
+            self._held -= 1
             self._state.note_spooled(bundle)
             self._on_outputs([output])
 
