@@ -82,7 +82,8 @@ A new folder inside the old one would have needed no move. But every `--dir`, `-
 In those namespaces one of two seeds was cut off, and another machine was killed just as it got the word. The others had gone over 11 s after the first, and the two followed within seconds of their return. The archive had only new scores, and its best was the best of the old run by the function's own log. The three waited 20 to 31 s, most of it for the killed machine. The new run now begins 20 s after the last arrival at the latest.
 
 **Joiners waited for each other.** A tester killed the only launched machine just after its four joiners had fetched the word. Each moved its folder aside, and so looked like a machine that joins for the first time, which needs a member to answer. None did, and all four launchers exited. A folder that has been rescored now counts as one that has run.
-With five machines in namespaces, these held: one away, two cut off, one or all killed during the import, one wiped, the command killed, two rescorings in a row, and breeders with a budget. No old score was kept, and none of 12 submits was lost.
+A machine that died between its arrival and the start left the whole ring idle, since the command waited for as many peers as had arrived, and failed. After that wait, it now starts with those that are up.
+With five machines in namespaces, these held: one away, two cut off, one or all killed during the import, one wiped, the command killed, two rescorings in a row, one away through both, submits throughout, and breeders with a budget. No old score was kept, and no answered submit was lost.
 
 **The run's id** is a header of every answer and no field, since programs compare whole answers. A client refuses an earlier run than one that it has seen, or a machine that had missed the change could give it an old score.
 

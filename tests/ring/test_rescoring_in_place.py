@@ -1,10 +1,14 @@
 """`evoring update --rescore` in rings of `run`, `join` and `launch`."""
 
+from unittest.mock import Mock, call
+
 from msgspec.structs import replace
 
+from evoring.cli import rescore
 from evoring.client import Client
 from evoring.launch import succession
 from evoring.launch.folder import RingFolder
+from evoring.model.errors import Unsure
 from evoring.model.files import load_run
 from tests.ring.fixtures.joining import HERE
 from tests.ring.harness import ask, evoring, ports_in_a_row, refusal, until, write_search
@@ -83,6 +87,12 @@ def test_a_joiner_goes_over_though_no_other_member_answers(launch, tmp_path):
     until(lambda: joiner.folder.load_run().run_id == new.run_id, "the next run's file")
     until(lambda: joiner.process.poll() is not None or joiner.ask("m0", Client.this_peer), "a peer of the next run")
     assert joiner.process.poll() is None, joiner.output
+
+
+def test_the_next_run_begins_without_a_machine_that_went_over_and_died():
+    client = Mock(**{"status.return_value": Mock(state="waiting", up=4), "start.side_effect": [Unsure("4 of 5"), None]})
+    rescore._start(client, 5)
+    assert client.start.call_args_list == [call(5), call(4)]
 
 
 def test_only_the_operators_word_for_this_very_run_counts(tmp_path):

@@ -74,8 +74,7 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
         )
     with Client(run, list(arrived.values()), patience_s=PATIENCE_S) as client:
         client.folder = Path(run.folder)
-        if client.status().state == "waiting":
-            client.start(len(arrived))
+        _start(client, len(arrived))
         client.status(member=True)
         if note.settings:
             client.configure(note.settings)
@@ -83,6 +82,15 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
         say(f"The ring goes on as run {run.run_id}. `evoring status` follows its import.")
     if missing := sorted(note.addresses.keys() - arrived.keys()):
         raise Unsure(f"of the old run, {words.named(missing)} did not come yet. Each follows once its launcher can")
+
+
+def _start(client: Client, arrived: int) -> None:
+    """A machine that has gone over may have died since. The others have stopped searching, so they go on without it."""
+    if client.status().state == "waiting":
+        try:
+            client.start(arrived)
+        except Unsure:
+            client.start(client.status().up)
 
 
 def _note_of(run: Run) -> Path:
