@@ -35,7 +35,8 @@ Each of the five earlier releases was installed in an environment of its own, an
 | 0.4.0 and 0.5.0 | Those rings have two objectives, niches and weights of 2 MB. Their backups were read, restored, and added to | Nothing |
 | The last four | `minimize`, finished and killed; noisy since 0.3.0, and with objectives since 0.4.0 | Nothing |
 
-Two differences are harmless. The history of 0.3.0 and before spelled `1e-07` for today's `1e-7`. And where `ec17ae2` had evaluated one structure on two peers, with the same result, an export may name the other peer.
+Three differences are harmless. The history of 0.3.0 and before spelled `1e-07` for today's `1e-7`. And where `ec17ae2` had evaluated one structure on two peers, with the same result, an export may name the other peer.
+A restored ring once evaluated the run's first structure again before it had imported it, so that entry has the same score and a later time.
 The programs and commands of 0.5.0's manual run unchanged, by that release's own `tests/docs/test_examples.py`.
 
 The sample of format 6 could not be one ring. Large weights turn the wide island off, and objectives rule out a distribution, so three searches of one peer lie beside it.
