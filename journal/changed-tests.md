@@ -792,5 +792,6 @@ A model that had made none of these read them.
 | Ports in a row, one write for each line, a list for `parametrize` | Set-up only |
 | The stored sample's problem has costs, notes and breeders | Set-up of format 6 only. The older samples and their answers are untouched |
 
-The same model then marked `test_files_ancestors_a_stuck_peer_and_a_restart` as `deadline`, which puts its folders in memory. No assertion or limit changed.
+The same model then marked `test_files_ancestors_a_stuck_peer_and_a_restart` as `deadline`, which puts its folders in memory. No assertion changed.
+It also keeps the best whose depth it has waited for, where it read another, and waits for the count and the depth in turn.
 It demands a headline that a slow disk rightly takes. Its one failure was [the product's fault](bugs/busy-evaluators-said-to-idle.md), and has a test of its own in virtual time.

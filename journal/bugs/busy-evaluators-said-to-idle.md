@@ -17,3 +17,8 @@ The change of that day to the headline was innocent too. It touches only a ring 
 
 **What else took that headline.** Four real rings shared three busy cores and a disk, and all but stopped for about 12 s. Two then said `slow_disk`, which was true.
 In one, a peer that was blocked afterwards was still not called stuck 35 s later, apparently since jobs that had been so long raise the limit. So the test needs a quiet disk, and is now marked `deadline`.
+
+**A pause hid the stuck peer too.** We then froze the test's processes for 2 to 6 s, every 5 to 15 s. In two runs of three, the blocked peer was not named within 60 s.
+A job's silence leaves pauses out, but the length of the longest job had them. Beside jobs of 25 ms, one of 4 s raises the limit to 100 s, and that fades over hours.
+The pool now takes a pause of over 2 s off the longest job (`tests/host/test_paused_jobs.py`). All three runs that reached that step then passed.
+A fourth waited 30 s in vain for "Further back", and that is open. The page reads a line of ancestors once, and stops at a read that takes over 6 s; or else the line was still loading. The panel was not recorded.

@@ -56,8 +56,8 @@ def test_files_ancestors_a_stuck_peer_and_a_restart(tmp_path, new_ring, search, 
     ring = new_ring(search, 3)
     ring.start()
     client = ring.clients[0]
-    until(lambda: client.status().evaluations > 400 and client.best().structure["depth"] > 20, "a long line")
-    deep = client.best()
+    until(lambda: client.status().evaluations > 400, "evaluations")
+    deep = until(lambda: (best := client.best()).structure["depth"] > 20 and best, "a long line")
     large = client.submit({"x": 1e9 + 0.123456, "depth": -1})
     with new_page(browser, **PHONE) as page:
         link, panel = dashboard_link(ring.run, ring.http[0]), page.locator("#panel")

@@ -73,6 +73,7 @@ class WorkerPool:
         self._pass: asyncio.TimerHandle | None = None
         self._next_pass = 0.0
         self._next_look = 0.0  # when `_timer` is due, by the monotonic clock; 0 if it is not set
+        self._woke_at = self._paused_s = 0.0  # of the machine's last pause
         self._queue = JobQueue(self.slots)
         self.ended_trials: list[bytes] = []  # the ids of evaluations that may have left checkpoints
         self.repeats = Repeats()
@@ -171,7 +172,19 @@ class WorkerPool:
         for slot in self._slots:
             slot.book_time(self._timesheet.spent_s)
         busy = [(running_s, slot.silent_s) for slot in self._slots if (running_s := slot.unreported_s)]
-        return self._timesheet.read(time.monotonic(), (each[0] for each in busy), (min(each) for each in busy))
+        reading = self._timesheet.read(time.monotonic(), (each[0] for each in busy), (min(each) for each in busy))
+        self._note_a_pause()
+        longest_s, longest_kept_s = map(self._awake, (reading.longest_s, reading.longest_kept_s))
+        return reading._replace(longest_s=longest_s, longest_kept_s=longest_kept_s)
+
+    def _note_a_pause(self) -> None:
+        if self._next_look and (late_s := time.monotonic() - self._next_look) > LONGEST_LOOK_S:
+            self._woke_at, self._paused_s = time.monotonic(), late_s
+
+    def _awake(self, job_s: float) -> float:
+        """Of a job that has just ended. One that looks long puts off, for hours, the verdict that another is stuck."""
+        was_paused = time.monotonic() - job_s - 2 * LONGEST_LOOK_S < self._woke_at
+        return max(job_s - self._paused_s * was_paused, min(job_s, TIMER_S))
 
     def best_withheld(self, for_s: float) -> float:
         """Of the results that are older than that, and that `outputs` has not given.
@@ -340,6 +353,7 @@ class WorkerPool:
 
     def _look(self, last_look: float) -> None:
         self._timer = None
+        self._note_a_pause()
         self._announce_look(0.0)  # first, since the timer may be early, and a later leader must not count on it
         elapsed_s = min(self._loop.time() - last_look, LONGEST_LOOK_S)
         self._queue.answer_calls()
