@@ -11,3 +11,4 @@ These ran on older code. The [guarantees](../docs/guarantees.md#what-has-been-ch
 | [Aged disks](aged-disks.md#on-one-machine-with-full-cores-and-a-full-disk-queue) on 44 to 160 real peers on one machine, slept | `4d32dd1` to `084b1d8` | 3 of 7 runs pass. In the rest the start filled the cores or the disk: too few ranks were exact, or reads failed. No wrong answer |
 | [12 records of clients' requests](outside-check-of-0.5.0.md#records-of-clients) under 240 faults, ten of them with large weights | `fe7aafab`, `93cc08ff` | No breach in 76,660 requests. The checker can miss a lost row of the history |
 | [25 records of clients' requests](client-records-of-0.4.0.md) on 6 to 45 real peers in zones, under faults and with slept evaluations, judged by a model that wrote none of the ring | `40698563` | No archived result was lost, and no answer was wrong, in 189,275 requests. One run lost history when all three zones were wiped within 7 s. One stall was found, and is a known issue |
+| [21 records of clients' requests](outside-check-of-growth.md) under 531 faults, with flukes, slow peers, observers and planned restarts | `3071f2f5` to `6c25258e` | No loss in 120,884 requests. One export of a backup called too many ranks exact, which is fixed |
