@@ -12,7 +12,7 @@ Five of them missed a promise of time, on starved cores or a stalled disk. An ea
 | `00a5e28d` | 1001 to 1012 | 12 | 49,803 | 59,003 | 123 |
 | `046fca61` | 2001 to 2008 | 7 | 29,573 | 26,035 | 68 |
 
-The last two rows are "the last records". While they ran, the machine's load was 160 to 215 on 32 cores, and its host took 13% to 29% of the cores' time.
+The last two rows are "the last records". While they ran, the machine's load was 160 to 215 on 32 cores, and its host took 13% to 29% of the cores' time. Simulations shared the cores during the first eight.
 
 ## Method
 
@@ -113,6 +113,7 @@ Here five peers ran with no fault on two cores and a tmpfs, with evaluations of 
 | 20 | 6.7, 19.8 | 6.5, 27.2 | 2.8, 11.4 |
 | 40 | 7.8, 31.0 | 14.6, 40.5 | 7.1, 22.4 |
 
+Even the first row's cores were not idle, since simulations ran there too, and may have taken half.
 So the 5 s hold on cores that suffice, and overload alone breaks them, whatever the search. In the one slow run without such processes, the machine's load was 350 and its host took 22% of the cores' time. The three others repeat it.
 An earlier series on the disk had the same shape: at worst 3.8 s with none, and 9 and 15 s with 20.
 
