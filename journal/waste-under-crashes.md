@@ -1,6 +1,6 @@
 # Waste under crashes
 
-**The target of 2.4 points is missed by far, and 0.6.0 has not been shown to be level with 0.5.0.**
+**The target of 2.4 points is missed by far, and 0.6.0 is no better than 0.5.0.** On a quiet host they waste 4.8 and 4.5 points, and their ranges overlap.
 
 ## The problem
 
@@ -45,7 +45,19 @@ None was timed alone on real peers.
 | 40 s, with all three | 6.34, 6.17, 5.64 | 7.49, 7.57, 5.73 | 8.03, 6.28, 5.72 | 0.88, 0.57, 1.48 | 1 to 28% |
 
 In the first row the gap was still 0.35 point, as it had been. Those partial rounds became whole whenever their convener restarted, which was then mended.
-The second row was meant to settle it, and cannot: the host took 12, 1 and 1% from 0.5.0, and 6, 5 and 3% from the new code. On a quiet host 0.5.0 once wasted 4.9 there. It should be run again.
+The second row was meant to settle it, and cannot: the host took 12, 1 and 1% from 0.5.0, and 6, 5 and 3% from the new code. On a quiet host 0.5.0 once wasted 4.9 there.
+
+## On a quiet host
+
+The second row then ran again, on `3f60d83f`, with nothing else on the machine. The host took 0.01%. Each cell has seeds 0, 1 and 2, which have 5, 5 and 4 crashes. No ring breached a promise.
+
+| | 0.6.0 | Without the wide island | 0.5.0 | 0.1.0 (`02d99af`) | Ray |
+|---|---|---|---|---|---|
+| Waste, points | 4.75, 4.45, 4.88 | 4.59, 4.61, 4.39 | 4.52, 4.69, 4.11 | 3.29, 3.53, 3.27 | 1.35, 1.43, 1.34 |
+| The ring's CPU an evaluation, ms | 2.47, 2.42, 2.51 | 2.40, 2.50, 2.29 | 2.35, 2.49, 2.13 | 1.72, 1.94, 1.67 | |
+
+So the 7.5 points were the host's doing, and taking out what it stole does not correct for that. Seed by seed, 0.6.0 is 0.23, -0.24 and 0.77 above 0.5.0, which three runs cannot tell from nothing.
+**0.1.0 wastes a quarter less than either,** on every seed. It lacks all that was added since, and the gap was not divided among those things.
 
 ## What stands in the way
 
