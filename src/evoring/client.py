@@ -127,9 +127,8 @@ class Client:
 
     def ticket(self, min_peers: int | None = None) -> str:
         """Names the one process that may found the ring. Keep the first, and give it to every `start`."""
-        return _decode(
-            self._call(Request("POST", "/v1/ticket", _encode({"min_peers": min_peers}))), views.Ticket
-        ).ticket
+        request = Request("POST", "/v1/ticket", _encode({"min_peers": min_peers}), is_harmless=True)
+        return _decode(self._call(request), views.Ticket).ticket
 
     def start(self, min_peers: int | None = None, ticket: str | None = None, *, anew: bool = False) -> None:
         """Begins the run.
@@ -139,7 +138,8 @@ class Client:
         with `anew`, the run then begins again.
         """
         if ticket or not self.folder:
-            self._call(Request("POST", "/v1/start", _encode({"min_peers": min_peers, "ticket": ticket, "anew": anew})))
+            body = _encode({"min_peers": min_peers, "ticket": ticket, "anew": anew})
+            self._call(Request("POST", "/v1/start", body, is_harmless=True))
             return
         tickets = Tickets(self.folder, self.run.run_id)
         if count := tickets.count():
@@ -437,7 +437,7 @@ class Client:
                 raise
             except (Unsure, InvalidInput) as error:
                 failures.append((link.endpoint.address, error))
-                if isinstance(error, Dropped):
+                if isinstance(error, Dropped) and not request.is_harmless:
                     self.close()  # only a new connection shows that a peer was up when it was sent the request
                     dropped_by.append(link.endpoint.address)
                     _refuse_if_deadly(request, dropped_by)

@@ -60,6 +60,19 @@ def test_a_request_that_kills_its_peer_is_not_passed_round_the_ring(dying, call,
     assert sum(len(each.api.calls) for each in dying) == most
 
 
+def test_a_start_goes_on_to_the_peer_that_stays_up(dying, served):
+    with Client(make_run(), [*(each.address for each in dying), served.address], patience_s=60) as client:
+        client.start(3)
+    assert [each.api.calls for each in (*dying, served)] == [[("start", 3)]] * 7
+
+
+def test_so_does_the_request_for_its_ticket(dying, served, monkeypatch):
+    monkeypatch.setattr(Dying, "ticket", Dying._note)
+    with Client(make_run(), [*(each.address for each in dying), served.address], patience_s=60) as client:
+        assert client.ticket(3) == "1@here"
+    assert [len(each.api.calls) for each in dying] == [1] * 6
+
+
 def test_a_command_that_keeps_trying_gives_such_a_request_up_too(dying, monkeypatch):
     monkeypatch.setattr(Target, "load_run", lambda *_: make_run())
     with pytest.raises(Unsure):

@@ -36,6 +36,7 @@ class Request(NamedTuple):
     evaluates: bool = False
     commands: bool = False  # it is sent with the run's revision
     is_slow: bool = False  # like a command, it may wait for disks
+    is_harmless: bool = False  # it is sent on, however many peers go down with it
 
 
 class Dropped(Unsure):
