@@ -71,3 +71,25 @@ def test_a_call_to_a_newcomer_reaches_it_once_its_address_is_known():
     task = world.loop.create_task(main())
     world.run(60)
     assert task.result()[0] == b"here" and task.result()[1] < 2
+
+
+@pytest.mark.parametrize(("address", "reply"), [(None, b"here"), ("old", None)])
+def test_a_call_follows_a_peer_that_moves_unless_it_names_an_address(address, reply):
+    """The peer is back before it is seen to be down, so nothing ends the call."""
+    world = World()
+
+    async def main():
+        tables = [Members(Config.of_roster(2), me, str(me), "", Random(me), copies=3) for me in (0, 1)]
+        sockets = [Socket(world.network, world.loop, me, str(me), "") for me in (0, 1)]
+        rpcs = [Rpc(sockets[me], tables[me], Health(), asyncio.create_task, Random(me)) for me in (0, 1)]
+        for rpc in rpcs:
+            rpc.open(None)
+        rpcs[1].serve(Echo, lambda request, sender: b"here")
+        tables[0].merge([MemberState(1, 1, 0, "old", "")])
+        call = rpcs[0].call(1, Echo(b"", 0), 1, tries=10, address=address)
+        tables[0].merge([MemberState(1, 2, 0, "1", "")])
+        return await call
+
+    task = world.loop.create_task(main())
+    world.run(60)
+    assert task.result() == reply

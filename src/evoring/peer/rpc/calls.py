@@ -16,6 +16,7 @@ import functools
 import typing
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from dataclasses import dataclass
 from random import Random
 from typing import Any, ClassVar, Generic, Literal, Protocol, TypeVar
 
@@ -116,10 +117,11 @@ class Watcher(Protocol):
         """It is believed to be down, and has sent something."""
 
 
+@dataclass(slots=True, init=False)
 class _Call:
-    __slots__ = ("address", "body", "future", "kind", "peer", "sent", "timeout_s", "timer", "tries", "unrefused")
     address: str
     body: msgspec.Raw
+    follows: bool  # the peer, if that moves between two tries
     future: asyncio.Future[Any]
     kind: type[Request[Any]]
     peer: int
@@ -225,6 +227,7 @@ class Rpc:
         future: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
         if isinstance(peer, Stranger):
             address, peer = peer.address, ANYONE
+        follows = not address
         if address is None:
             if peer == self._members.me:
                 self._handle(request, peer, 0, 1, functools.partial(resolve, future))
@@ -238,7 +241,7 @@ class Rpc:
         self._last_call += _is_large(self._last_call) != self._needs_a_stream(peer, type(request), body)
         call = self._calls[self._last_call] = _Call()
         call.peer, call.address, call.kind, call.future = peer, address, type(request), future
-        call.timeout_s, call.tries, call.unrefused, call.body = timeout_s, tries, 0, body
+        call.timeout_s, call.tries, call.unrefused, call.body, call.follows = timeout_s, tries, 0, body, follows
         self._try(self._last_call)
         return future
 
@@ -272,8 +275,8 @@ class Rpc:
         if call.kind.traffic in ("repair", "archive") and self.holds_back_copies() and not call.future.done():
             call.timer = call.future.get_loop().call_later(HELD_BACK_S, self._try, number)
             return
-        if not call.address and (row := self._members.rows.get(call.peer)):
-            call.address = row.address  # a newcomer's may have come since the last try
+        if call.follows and (row := self._members.rows.get(call.peer)):
+            call.address = row.address
         call.tries -= 1
         call.unrefused += 1
         call.sent = now()
