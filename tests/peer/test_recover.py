@@ -11,7 +11,7 @@ from evoring.peer.membership.config import Phase
 from evoring.peer.membership.failure_detector import FOUND_WITHIN_S
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.placement import ring_order
-from evoring.proving.faults import FullDisk, Kill, Leave, Partition
+from evoring.proving.faults import Configure, FullDisk, Kill, Leave, Partition, Pause, Stop
 from evoring.proving.history import Evaluation
 from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.founding import play
@@ -94,6 +94,24 @@ def test_a_side_that_was_given_up_by_mistake_brings_its_results_at_the_heal(aske
         )
 
     follow(ring(Partition(at_s=12, for_s=20, victims=SIDE)), script)
+
+
+@pytest.mark.parametrize("changes", [(), (Configure(at_s=3, to={"archive.size": 70}),)])
+def test_a_side_that_has_lost_says_so_under_its_new_ids_and_the_advice_restores_its_stop(changes):
+    """Only the larger side hears the stop and the changes. The other is given the later epoch, so it wins."""
+
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        await insist(machines[0], "recover", True)
+        await insist(machines[0], "configure", {"archive.size": 50})
+        await asyncio.sleep(22)
+        return [await insist(machine, "status") for machine in machines[3:]]
+
+    faults = Partition(at_s=2, for_s=20, victims=(0, 1, 2)), Pause(at_s=2, for_s=4, victims=(0, 1, 2)), Stop(at_s=4)
+    run, statuses = follow(replace(ring(*faults, *changes), duration_s=40, settle_s=60, finish_within_s=30), script)
+    assert all(each.peer >= PEERS and not each.stop_reason for each in statuses)
+    assert all("forked" in [obstacle.kind for obstacle in each.obstacles] for each in statuses)
+    assert events(run, "finished")[0].time < run.zero_s + 100, "only the scenario's last stop has ended the run"
 
 
 def test_a_retire_that_meets_another_change_is_not_told_to_recover():

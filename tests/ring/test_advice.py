@@ -27,7 +27,8 @@ FOLLOWED_IN_VIRTUAL_TIME |= {"vital_zone", "lost_zone", "second_zone"}  # by pee
 FOLLOWED_IN_VIRTUAL_TIME |= {"slow_link", "slow_disk"}  # by peer/test_bundles.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"passed_over"}  # by peer/test_slow_peers.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"stuck"}  # by peer/test_ailing_peers.py
-ASK_FOR_NOTHING = {"forked", "forgetting", "no_token", "lost_weights"}  # they tell what happened, or mend themselves
+FOLLOWED_IN_VIRTUAL_TIME |= {"forked"}  # by peer/test_recover.py
+ASK_FOR_NOTHING = {"forgetting", "no_token", "lost_weights"}  # they tell what happened, or mend themselves
 
 AILING = """
 import os

@@ -110,8 +110,9 @@ class Peer:
                 id = admitted.id if admitted else ctx.me
                 self._ports.evaluator.withdraw(self.node.state.submitted)  # nobody would take their results
                 memory = self.node.register.memory() if admitted is None else None
+                forked_at = self.node.register.forked_at
                 self.node = Node(ctx.run_file, id, self._ports, [*self._join, *addresses[:16]])
-                self.node.register.remembered = memory
+                self.node.register.remembered, self.node.register.forked_at = memory, forked_at
                 if admitted and admitted.config.phase != Phase.FINISHED:
                     self.finished.clear()
                 self.node.restart.evidence.lacks_results = has_lost_results

@@ -392,7 +392,8 @@ def _obstacles_to_membership(node: Node) -> Iterator[views.Obstacle]:
         yield views.Obstacle("other_ring", message, [], "Export one, stop it, and start its machines on empty folders.")
     if now() - node.register.forked_at < FORK_SHOWN_S:
         message = "After a `recover`, or a rollback of most disks, some changes have been replaced by others."
-        yield views.Obstacle("forked", message, [], "Check the members, the stop rules and the settings.")
+        remedy = "Check the members, the stop rules and the settings. If a stop was undone, repeat `evoring stop`."
+        yield views.Obstacle("forked", message, [], remedy)
     if leaving := list((ctx.config.everyone - ctx.config.staying) & ctx.members.up):
         yield views.Obstacle("leaving", "Peers are handing their work over.", leaving, _remedy_for_leavers(node))
 

@@ -246,6 +246,8 @@ class Register:
                 RunState(rules_version=config.rules_version, done=config.done, continuation=config.continuation)
             )
             self._note_epoch(config)
+            if self.run_state.stop_asked > merged.stop_asked and self.run_state.continuation == merged.continuation:
+                self.forked_at = now()  # a stop is in no config, so even a generation that descends from it may lack it
         if config is not ctx.config or merged.agreement.transferred != before.transferred:
             whole = {"config": config} if config is not ctx.config and ctx.me in config.witnesses() else {}
             ctx.members.follow(config, merged.agreement.electorates(config))

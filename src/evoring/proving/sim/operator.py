@@ -28,7 +28,7 @@ class Operator:
     def __init__(self, stage: Stage, machines: Sequence[Machine]) -> None:
         self.clients = Clients(stage.scenario, self._request, stage.history.add, stage.now)
         self.acted_at = -inf  # on advice; infinity while it does
-        self._attends = False
+        self._attends = self._has_stopped = False
         self._changes: list[asyncio.Task[object]] = []
         self._stage = stage
         self._machines = machines
@@ -46,6 +46,7 @@ class Operator:
                 for at in [[peer] for peer in victims] or [self._awake()]:
                     ask(self.clients.insist("start", least, scenario.clients.timeout_s, at))
             case faults.Stop():
+                self._has_stopped = True
                 ask(self._insist("stop"))
             case faults.Retire() if ids := self.ids(victims):
                 ask(self._retire(ids))
@@ -54,6 +55,7 @@ class Operator:
             case faults.Recover() if victims:
                 ask(self.clients.insist("recover", True, REMEDY_S, victims))
             case faults.Change():
+                self._has_stopped &= not isinstance(fault, faults.Continue)
                 self._changes.append(ask(self.clients.change(fault, PATIENCE_S, self._awake())))
 
     def ids(self, places: Sequence[int]) -> Peers:
@@ -69,6 +71,8 @@ class Operator:
                 status = await self.clients.call(peer := awake[turn % len(awake)], "status")
                 for obstacle in _obstacles_in(status):
                     await self._follow(obstacle.remedy, obstacle.peers, peer)
+                    if "repeat `evoring stop`" in obstacle.remedy and self._has_stopped and _is_searching(status):
+                        await self.clients.insist("stop", None, REMEDY_S, [peer])
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _retire(self, ids: Peers) -> None:
@@ -136,6 +140,10 @@ class Operator:
 
     def _mark(self, name: Any) -> None:
         self._stage.history.add(history.Mark(self._stage.now(), name))
+
+
+def _is_searching(status: object) -> bool:
+    return isinstance(status, views.Status) and status.state == "running" and not status.stop_reason
 
 
 def _obstacles_in(status: object) -> Sequence[views.Obstacle]:
