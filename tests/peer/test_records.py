@@ -253,6 +253,26 @@ def test_the_waiting_record_of_a_retired_peer_is_repeated_once(ring):
     assert len(adopters) == 1, adopters
 
 
+def test_so_it_is_in_a_slow_run_although_no_adopter_knows_how_long_it_took(ring):
+    seen, best = [], []
+
+    class Noted(Flat):
+        def evaluate(self, structure, parents):
+            seen.append(structure)
+            return super().evaluate(structure, parents)
+
+    def error(peer, time, fitness):
+        if peer == 4 and time > 400 and not best:
+            best.append(seen[-1])
+        return 5 * (seen[-1] in best)
+
+    faults = Kill(at_s=458, victims=(4,), for_s=1000), Retire(at_s=465, victims=(4,))
+    run, _ = ring(error, peers=5, cost_s=90, duration_s=1000, faults=faults, problem=Noted())
+    adopters = [peer for (peer, _), structure in zip(ring.calls, seen, strict=True) if structure in best and peer != 4]
+    assert [each.fields["again"] for each in events(run, "record_repeated")][-1] > 5
+    assert len(adopters) == 1, adopters
+
+
 @pytest.mark.parametrize("is_wide", [False, True])
 def test_a_fluke_leaves_the_islands_of_other_peers(ring, is_wide):
     flukes, held = [], []

@@ -24,6 +24,7 @@ from collections.abc import Callable
 
 from evoring.model import elites
 from evoring.model.record import Record
+from evoring.model.search import SLOW_REFERENCE_S
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import SLOW_S
 from evoring.peer.archive.outbox import OVERDUE_S, Unrepeated
@@ -163,7 +164,8 @@ class Records:
         """A worker first ends its job. One evaluation more is for too few workers, or for copying large weights."""
         reference_s = self._ctx.run.reference.seconds
         longest_s = max(reference_s, *self._seconds, *(each.seconds for each in bests))
-        repeat_s = max(reference_s or longest_s, *(each.seconds for each in bests))
+        unknown_s = longest_s * (reference_s >= SLOW_REFERENCE_S)  # of a saved record, since `init` waited no longer
+        repeat_s = max(reference_s or longest_s, *(each.seconds or unknown_s for each in bests))
         is_slower = self._evaluator.slots < 2 * len(bests) or any(each.record.bundle for each in bests)
         return longest_s + repeat_s * (1 + is_slower)
 
