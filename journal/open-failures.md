@@ -99,15 +99,33 @@ The first three open seeds have [tests](../tests/known_issues/test_open_seeds.py
 
 ### Seeds from 910000000
 
-These four were traced on the tree of "Have a drill recover a ring that lost most disks at once, and call no ring healthy above an obstacle", or just after. The checker finds no lost result in them.
-None is mended, and none has a test.
+Seeds from 910000000 ran on `ed9cc897`, and those from 920000000 on `927b9c4c`. The checker finds no lost result in these. Each was traced by printing the peers' state during a replay.
+
+These are mended, each with a test that fails without its fix. Each seed passes with the fix.
 
 | Seed | What |
 |---|---|
-| 910040257, `--elastic --zones` | **`status` advises `recover` though a majority runs.** The third peer had no config on its disk, and may take its id only once it has passed its check. That ended 11 s after its launch, and 0.8 s after the advice. The delay is that of one evaluation, apparently the draw of a noisy function. So the status was true. The checker allows for a check only if `fitness_checking` was logged, and here it was not |
-| 910040201, `--elastic --zones` | **The run never finishes.** Three stand-ins took one id in `recover`s at the same moment, and the history forked. The peer that answered the stop logged `forked` a second later, and the stop went with its history. Its status says to check the stop rules, and the simulated operator does not stop the run again |
-| 910040129, `--elastic --zones` | **The finish is 29 s late, with evaluations of 120 s.** Five peers adopted the unrepeated record of a retired one. Peer 6, with one evaluator, was given its turn to repeat it 18 s before the others' repeats passed, apparently since those were overdue. A repeat is not abandoned when its record passes elsewhere, so it held the finish up for 222 s |
-| 910030179, `--zones` | **Two peers of a smaller side idle for about 20 s (P7).** Each had just begun about 50 evaluations with weights of 20 MB, while 40% of packets were lost. They went on 7 and 8 s after the loss ended, about the time that 1 GB takes on their links. That they waited for copies is inferred from this |
+| 910020525, `--elastic` | **A newcomer had no vote 30 s after the faults.** It was listing segments at peers that were killed, and back at new addresses before it had seen them down. A call kept the address with which it began, and heavy loss had raised the number of tries. So it asked a dead address 23 times, and meanwhile refused the new processes' offers of those segments. A call now follows its peer's row. The first guess, that each new voter restarts the others' wait for offers, was wrong |
+| 910040201, `--elastic --zones` | **The run never finished.** Three stand-ins drew one id in `recover`s at the same moment, so there were three generations. One answered the stop and then lost. See below |
+| 910040129, `--elastic --zones` | **The finish was 29 s late, with evaluations of 120 s.** A saved record does not say how long it took, so its adopter went by the reference. In a slow run that says only 10 s. The hub therefore gave up on a repeat of 299 s after 281 s, and granted a second one. The adopter now goes by its own longest evaluation. If it has made none since its start, it still guesses 10 s. The first plan, to abandon a repeat whose record has passed elsewhere, would have treated the symptom |
+
+**The stop that a `recover` undoes.** The guarantees say that an operator who overrules a majority can make two rings, and that the losing side brings only its results. They name absent peers that were alive, and not stand-ins that meet, but the cause is the same.
+Carrying the stop over was rejected: a side without a majority can hold a stop that was refused, and would then end the other side's search. So the ring must say what happened, and the trace found three gaps in that:
+
+- The notice was kept in a node's memory, and a losing peer begins a new node when it joins again. So after an ordinary mistaken `recover`, no `status` showed it. The checker did not see that, since it asks only for the event in the log.
+- A stop is in no config. If the losing side had changed nothing else, the winner descended from it, and nobody noted a fork.
+- The advice did not name `evoring stop`. It now does, and the simulated operator follows it if it had stopped the run.
+
+The notice still ends with the process. Stand-ins still draw their ids by chance, so three of them take the same one of six ids once in 36 times.
+
+These are open. The name is that of the case in [the test](../tests/known_issues/test_open_seeds.py).
+
+| Seed | What |
+|---|---|
+| 910040376, `--elastic --zones`; `beaten-elites` | **`front` is incomplete for one poll, with no fault.** The run's first repeat releases the waiting results of 288 evaluators at once. Until there is a floor, a peer sends only its own elites and its best four. Results that it has beaten itself stay unsent in its outbox, and count as overdue after 1.5 s, since the index does not yet have what beat them. That same poll brings it. The lists were true. A beaten result need not count once what beat it is delivered, but a mistake in that rule would call a wrong list complete, so it was not changed just before a release |
+| 920010002; `record-behind-a-worse-one` | **The finish is 34 s late, with evaluations of 130 s.** A peer with one evaluator puts off the choice of its record until its job has ended, by waiting for the reference behind that job. After every disk was damaged, it had no reference, and so chose at once. The job then gave a better record, which took a repeat of its own: four evaluations in a row, where P5's check allows three. That it had no reference is inferred from the repeat's length |
+| 910040257, `--elastic --zones`; `checked-noisy-voter` | **`status` advises `recover` while the peer that would make a majority is being checked.** That peer has no config on its disk, and in a noisy run first makes its draws. The status is true, and advises `recover` only if the machines are gone for good. The checker excuses the same wait in a run without noise, since `fitness_checking` is logged there. So it probably asks too much, but it was not changed. The better fix is for `status` to say that a machine is being checked |
+| 910030179, `--zones` | **Two peers of a smaller side idle for about 18 s (P7).** They restarted behind a cut while 40% of packets were lost, and so took the others for alive until 6 s after that loss had ended. Each had made over 60 results of 20 MB, which the lossy links did not carry. P2 stops a peer whose results have had no copy for 10 s, and their holders were on their own side and answered. The first went on in the second in which it saw that it had no majority. A replay takes over a minute, so it has no test |
 
 ### Just before them
 

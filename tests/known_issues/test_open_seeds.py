@@ -13,6 +13,9 @@ BREACHES = {
     "order-that-never-lapses": {"departures": "peer [568] was not retired by an order"},
     "late-order": {"departures": "peer [678] was not retired by an order"},
     "never-done-after-recover": {"P5": "could finish from"},
+    "record-behind-a-worse-one": {"P5": "could finish from"},
+    "beaten-elites": {"elites": "in a calm ring with an incomplete list"},
+    "checked-noisy-voter": {"remedies": "advised `recover`, though a majority could have voted"},
 }
 
 
