@@ -795,3 +795,5 @@ A model that had made none of these read them.
 The same model then marked `test_files_ancestors_a_stuck_peer_and_a_restart` as `deadline`, which puts its folders in memory. No assertion changed.
 It also keeps the best whose depth it has waited for, where it read another, and waits for the count and the depth in turn.
 It demands a headline that a slow disk rightly takes. Its one failure was [the product's fault](bugs/busy-evaluators-said-to-idle.md), and has a test of its own in virtual time.
+
+`test_files_ancestors_a_stuck_peer_and_a_restart` had a second reader. It now runs among the `deadline` tests, on an idle machine and in memory, which are easier conditions; its assertions are the same. Its two waits in turn demand what the one did.

@@ -252,7 +252,7 @@ async def test_kills_at_any_moment_cost_at_most_the_evaluation_in_flight(tmp_pat
 
 DOOMED = """
 import asyncio, pathlib, sys
-from tests.host.fixtures.evaluator import collect, a_pool
+from tests.host.fixtures.evaluator import a_pool
 from tests.host.fixtures.orders import logged, order
 async def main(folder):
     with a_pool(folder, workers=2) as pool:
