@@ -141,6 +141,14 @@ async def test_metrics_may_be_text_or_missing(tmp_path):
 
 
 @on_uvloop
+async def test_a_check_that_gets_its_turn_after_the_close_fails_like_one_that_was_under_way(tmp_path):
+    with a_pool(tmp_path) as pool:
+        (only,) = pool._slots
+    failure = await only.requests.repeat((parent(1),), 1.0)
+    assert failure.error == "the evaluator was closed"
+
+
+@on_uvloop
 async def test_an_evaluator_may_have_several_threads(tmp_path):
     process = WorkerProcess(msgspec.structs.replace(settings(), threads=3), {})
     with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), tmp_path)) as pool:

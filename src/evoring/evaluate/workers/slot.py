@@ -45,6 +45,7 @@ HUNG_S = 1.5 * STALLED_S  # a worker that waits this long for its spool has made
 HUNG_REAP_S = 0.5  # for such a worker, which may not end until the disk works again
 STOPPED_S = 10.0  # for a worker that is stopped outside user code, where no timeout runs
 STUCK = "is stuck in the kernel, as on a disk that hangs"
+CLOSED = Failed(protocol.CHECK_JOB, "the evaluator was closed", "", 0.0)
 
 
 class Slot:
@@ -53,7 +54,7 @@ class Slot:
         self._settings, self._environment, self._output = loaded.settings, loaded.environment, loaded.output
         self._server = loaded.server
         self._pool, self._queue, self._check = pool, pool.queue, pool.check
-        self._has_notice = self._has_folders = False
+        self._has_notice = self._has_folders = self._is_closed = False
         self.requests = Requests(self._ask, pool.repeats, Drafts(pool.check.bundles if pool.check else Bundles()))
         self.outcomes = Outcomes(pool, self._has_made_folders, self._amend, self._run_control)
         self._verdicts, self._doubts = self.outcomes.verdicts, Doubts(pool.check, self.requests)
@@ -203,7 +204,8 @@ class Slot:
         else:
             self._replacing.cancel()
             self._stop_awaiting_end()
-        self.requests.fail_all(Failed(protocol.CHECK_JOB, "the evaluator was closed", "", 0.0))
+        self._is_closed = True
+        self.requests.fail_all(CLOSED)
         self._process.share(None)
         self._process.close()
         self._server.close()
@@ -236,6 +238,9 @@ class Slot:
         self._replace()
 
     def _ask(self, request: protocol.Request) -> None:
+        if self._is_closed:
+            self.requests.fail_all(CLOSED)
+            return
         if self._replacing is None:
             self._send(request)
         self._pool.keep_looking()
