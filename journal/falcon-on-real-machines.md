@@ -48,9 +48,25 @@ With 144 cores, three machines had 430 to 700 evaluators on 4 cores. Their peers
 The retirement of the lost zone, when 104 peers' islands are adopted and copied again, then took everybody's evaluators down to half, and the wave came before the ring had recovered.
 
 - **P9.** A peer of 192 evaluators on one of those machines reported a slow link at 153 s, and sent 0.1 MB/s from then on. It stopped evaluating at about 160 s, as it should, since its copies were from 145 s.
-  It could not hand over in the wave, and its disk went at 178 s. So 712 evaluations were lost: its last 15 s of work, but work that was up to 33 s old. That is the guarantee's exception for a link that slows too far.
-  **We did not find out why the rate stayed so low once the peer had stopped evaluating.** The scheduler judges a link by delays, and may take a full core for a full link.
+  It could not hand over in the wave, and its disk went at 178 s. So 712 evaluations were lost: its last 15 s of work, but work that was up to 33 s old. [The cause](#a-long-round-trip-passes-for-a-narrow-link) is below.
 - **P8.** 30 lists breached it. The three that the checker printed came just as the measures began, and called too few ranks exact.
 - **Progress.** 54 leavers exited with status 3.
 
 This is worse than 0.4.0 on the same rig, though on another host, and the dearer evaluations are the likely cause. No acknowledged entry was lost in any of the three runs.
+
+## A long round trip passes for a narrow link
+
+Four of the nine peers on that machine reported a slow link at some time, which they judge by small calls that take over 0.5 s. So its round trips were long, and we first took the loss for P9's exception on narrow links.
+But the scheduler sizes a batch to take one second, and makes the next one smaller whenever one takes longer. If the round trip alone is over a second, batches shrink to 32 KB and stay there, however wide the link is.
+
+The simulator shows the same rate with no other load. One peer of 64 evaluators makes 2 MB a second, and from 8 s on all that it sends is delayed. These are single runs:
+
+| Delay, s | It sends, MB/s | The oldest result that the other zones lack, s | It evaluates |
+|---|---|---|---|
+| 0 | 6 | 1 | All the time |
+| 0.6 | 0.2 to 0.8 | Up to about 10 | Not until the delay ends |
+| 1.2 | 0.17 | Over 40, and rising until the delay ends | The same |
+| 1.2, with batches of at least 1 MB | Uneven | Up to about 24 | The same |
+
+**This is open,** with [a test](../tests/known_issues/test_long_round_trips.py). Large batches alone do not keep the 15 s, and they would block narrow links. Taking a small call's round trip off a batch's time was not tried: on a narrow link that round trip is the queue which the batches themselves have made.
+A fix needs to tell the two apart, as by whether a smaller batch came sooner.
