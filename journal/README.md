@@ -122,6 +122,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Clients' records before 0.6.0](client-records-of-0.6.0.md) | Repeats, winners and losses under faults, and two ways in which a fluke became the best |
 | | [Clients' records beside the wide island](outside-check-of-growth.md) | 21 records with flukes, slow peers, observers and planned restarts, and the two bugs that they found |
 | | [The outside check of 0.6.0](outside-check-of-0.6.0.md) | The promises, judged from clients' records with the new features together; a stall of repair; why `top` lags |
+| | [`python -m blackbox` on 0.6.0](blackbox-on-0.6.0.md) | 124 scenarios on a busy machine, with each failure; readers that held up the count of lost entries |
 | | [Earlier checks of the promises](earlier-checks.md) | Simulations, aged disks and clients' records on older code |
 | | [Open failures](open-failures.md) | What 30,000 random scenarios found, and what is not fixed |
 | | [What the fixes cost](cost-of-the-fixes.md) | Nothing that shows at 50 ms an evaluation |

@@ -6,7 +6,7 @@
 
 **Cause.** The client took each crash for a dead peer, and tried the next.
 
-**Fix.** The client tells a peer that was down from one that went down with the request in hand. After three of those, or two for a command, it raises `Deadly`, a kind of `Unsure` that neither patience nor `--wait` repeats. The message names the peers. This holds for every request.
+**Fix.** The client tells a peer that was down from one that went down with the request in hand. After three of those, or two for a command, it raises `Deadly`, a kind of `Unsure` that neither patience nor `--wait` repeats. The message names the peers. This holds for every request but [those of a start](../blackbox-on-0.6.0.md#the-other-failures).
 
 **Test.** `tests/web/test_failing_peers.py`, `test_a_request_that_kills_its_peer_is_not_passed_round_the_ring`.
 
