@@ -13,7 +13,7 @@ In `three-neighbours`, `status` said 0 lost entries 15 s after three disks were 
 
 In a ring of 9 to 32 peers, a heartbeat leaves out its census if the last is under 2.25 s old. It then also left out the search for losses. A reader of `status` takes a census itself when the last is older than that, so frequent readers took them all.
 
-The fix is to search on those heartbeats too. It is written, but not yet part of the release. These are the seconds from the wipe to the count, in one run each:
+The search now runs on those heartbeats too ([test](../tests/peer/test_lost_entries.py)). These are the seconds from the wipe to the count, in one run each:
 
 | Ring | Without the fix | With it |
 |---|---|---|
@@ -23,7 +23,7 @@ The fix is to search on those heartbeats too. It is written, but not yet part of
 | Up to 20 a second | Over 90 | 4.0 |
 | `three-neighbours` | 15 to 18; 15.6 with 0.5.0 | 5.2, and it passes |
 
-**Also open:** an overloaded holder of the token does not search either, and `status` hides `unfound_entries` once every member is up. So the first record went from 22 unfound to no count at all, and then to 13 lost. In the simulator that gap was 0.1 s when idle, and lasted as long as the overload ([test](../tests/known_issues/test_lost_count.py)).
+**Still open:** an overloaded holder of the token does not search either, and `status` hides `unfound_entries` once every member is up. So the first record went from 22 unfound to no count at all, and then to 13 lost. In the simulator that gap was 0.1 s when idle, and lasted as long as the overload ([test](../tests/known_issues/test_lost_count.py)).
 To show the old count meanwhile would bring back [a false alarm](catalogue.md#unfound-is-not-lost).
 
 ## Too few exact ranks

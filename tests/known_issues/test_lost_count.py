@@ -12,7 +12,7 @@ from evoring.proving.sim.disk import Medium
 from tests.known_issues.verdict import demand, known
 from tests.peer.fixtures.census import ask
 from tests.peer.fixtures.configure import follow
-from tests.peer.fixtures.lost_entries import an_entry, holders_of, ring, said, wipe
+from tests.peer.fixtures.lost_entries import an_entry, holders_of, ring
 from tests.peer.fixtures.submits import Inheriting, poor
 from tests.peer.fixtures.true_status import as_known
 from tests.peer.watched import evolving
@@ -50,19 +50,3 @@ def test_an_unfound_entry_is_counted_until_it_is_called_lost(monkeypatch):
     counts = follow(ring(size=1), script, Inheriting())[1]
     assert (counts[0], counts[-1]) == ((1, 0), (0, 1))
     demand((0, 0) not in counts, f"{counts.count((0, 0))} s without a count")
-
-
-@known("a heartbeat that leaves out its census leaves out the search for losses too")
-def test_a_loss_is_counted_in_time_while_readers_keep_taking_the_census():
-    async def script(stage, machines):
-        await asyncio.sleep(10)
-        holders = holders_of(machines, await an_entry(machines))
-        reader = machines[min(evolving(machines).keys() - set(holders))]
-        await wipe(machines, holders)
-        for _ in range(12):
-            await ask(stage, reader, lambda api: api.node.census.take())
-            await asyncio.sleep(1)
-        return await said(stage, machines)
-
-    counts = follow(ring(size=1), script, Inheriting())[1]
-    demand(counts == {1}, counts)

@@ -231,6 +231,24 @@ def test_entries_whose_holders_are_all_down_are_unfound_until_one_is_back(monkey
     assert follow(ring(size=1), script, Inheriting())[1] == ({0}, {0})
 
 
+def test_a_loss_is_counted_in_time_while_readers_keep_taking_the_census(monkeypatch):
+    """Every heartbeat then leaves its own out."""
+    keep_it_off_the_islands(monkeypatch)
+    monkeypatch.setattr(Promoter, "run", lambda _: asyncio.sleep(0))
+
+    async def script(stage, machines):
+        await asyncio.sleep(10)
+        holders = holders_of(machines, await an_entry(machines))
+        reader = next(machines[peer] for peer in range(PEERS) if peer not in holders)
+        await wipe(machines, holders)
+        for _ in range(12):
+            await ask(stage, reader, lambda api: api.node.census.take())
+            await asyncio.sleep(1)
+        return await said(stage, machines)
+
+    assert follow(ring(size=1), script, Inheriting())[1] == {1}
+
+
 def test_a_key_that_was_stored_without_a_score_gets_its_holders_score_at_every_peer():
     async def script(stage, machines):
         await asyncio.sleep(10)

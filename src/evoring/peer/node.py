@@ -382,6 +382,8 @@ class Node:
         self.ctx.spawn(self.leader_poll.poll(heartbeat and replace(heartbeat, census=request)))
         if is_due and not request:
             self.ctx.spawn(self._take_stock())
+        elif not is_due:  # readers may take every census
+            self.ctx.spawn(self._count_losses())
         self.ctx.spawn(self.termination.on_heartbeat())
         self.ctx.spawn(self.coordinator.on_heartbeat())
 
@@ -391,6 +393,9 @@ class Node:
 
     async def _take_stock(self, polled: list[bytes] | None = None) -> None:
         await self.census.take(polled)
+        await self._count_losses()
+
+    async def _count_losses(self) -> None:
         await self.losses.check(self.progress.flagged(Flag.DOUBTS_ITS_SEGMENT))
 
     def _heirs(self) -> PeerSet:
