@@ -797,3 +797,6 @@ It also keeps the best whose depth it has waited for, where it read another, and
 It demands a headline that a slow disk rightly takes. Its one failure was [the product's fault](bugs/busy-evaluators-said-to-idle.md), and has a test of its own in virtual time.
 
 `test_files_ancestors_a_stuck_peer_and_a_restart` had a second reader. It now runs among the `deadline` tests, on an idle machine and in memory, which are easier conditions; its assertions are the same. Its two waits in turn demand what the one did.
+
+`test_members_of_a_front_from_packed_logs…` needs two members on the front of 30 random networks. In 3 of 84 runs the smallest was also the best, and the front rightly had one.
+The test now submits the smallest possible network, which has no skill, and then stops the run. A first try submitted one with a lag, which beat all 30 in 3 of 28 runs. No assertion changed.

@@ -2,6 +2,7 @@ import gzip
 import json
 import subprocess
 import sys
+from contextlib import closing
 from random import Random
 
 import pytest
@@ -16,6 +17,7 @@ from evoring.pitch.logs.finding import find_logs
 from evoring.pitch.options import LogOptions
 from evoring.pitch.problem import _as_json
 from tests.pitch.fixtures.sizes import LINEAR
+from tests.ring.harness import Launchers
 
 CHANNELS = ["Pitch", *"abcdefghijklmnopqrst"]
 
@@ -58,9 +60,15 @@ def test_members_of_a_front_from_packed_logs_are_exported_and_predict(tmp_path):
         path.replace(tmp_path / "plain.csv")
     (tmp_path / "search.toml").write_text(
         'problem.objectives = {error = "minimize", size = "minimize"}\n'
-        'problem.options = {data = "logs", max_weights = 300}\nstop.evaluations = 30\n'
+        'problem.options = {data = "logs", max_weights = 300}\n'
     )
-    evoring("run search.toml --peers 1 --dir ring")
+    with closing(Launchers(tmp_path)) as launch:
+        launcher = launch("run", tmp_path / "search.toml", "--peers", 1, dir=tmp_path / "ring")
+        launcher.await_evaluations(0, 30)
+        # The smallest network, and a poor one. The smallest of the others may also be the best.
+        launcher.ask(0, lambda client: client.submit({**LINEAR, "lags": 0}))
+        evoring("stop --dir ring")
+        launcher.wait()
     best, *_, least = json.loads(evoring("front --dir ring --json"))["candidates"]
     assert least["objectives"][1] < best["objectives"][1] <= 300
     assert json.loads(evoring("top --dir ring --json"))["candidates"][0]["structure"] == best["structure"]
