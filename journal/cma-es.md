@@ -71,6 +71,17 @@ Then `minimize` itself ran with one worker on instances 3, 4 and 5, which nothin
 **Both targets in 40 dimensions are missed,** and the second in 10 is met only within the spread. A model of 120 points cannot fit a quadratic of 861 terms, and a larger one costs the cube of its size.
 Separable functions pay for the gain, since the island has fewer children: the separable ellipsoid in 40 dimensions ends near 0.1, where 0.3.0 reached 1e-5.
 
+## In 0.6.0
+
+CMA-ES is now [the ring's distribution](one-distribution.md#cma-es). Each release ran its own `studies.optimize.bbob` on instances 3, 4 and 5, once each.
+
+| | 10 dimensions: 1,000 | 10,000 | 40 dimensions: 1,000 | 10,000 |
+|---|---|---|---|---|
+| 0.5.0 | 41.3, 37.8, 37.3 | 67.2, 61.7, 62.8 | 13.5, 13.9, 13.9 | 21.4, 21.9, 22.6 |
+| `4ad5d919` | 42.0, 40.0, 45.3 | 68.5, 62.4, 62.5 | 13.5, 13.9, 12.4 | 22.0, 22.5, 22.1 |
+
+Three means are higher. The fourth, in 40 dimensions after 1,000, is 0.5 lower, all of it on one instance. That is under 1,600 results, so before CMA-ES begins, and it was not traced further.
+
 ## Where the state lives
 
 `breed` had no state, and sees no losers. We did not build two other designs. A state in each worker would learn from a share of the results only. A log that every worker replays would fit each model once for each worker.

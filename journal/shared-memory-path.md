@@ -50,3 +50,21 @@ Just in time, the 6 points that are lost are 5 of CPU and 1 of waiting. So hidin
 
 With weights of 25 KB they were 72% busy, for another reason. A peer that has not yet had a result copied may have only 1 MB uncopied, which is 13 results. That copy waited for the next round, so all evaluators idled for 1 to 2 s after each start. It is now hurried. On 64 simulated cores `nk` takes 5, 6 and 7 s, where it took 7, 8 and 8.
 Hurrying results of any size failed four tests of narrow links, in which copies became up to 20 s old. So those of 100 KB or more still wait.
+
+## The release
+
+`studies.speed.cheap` on `4ad5d919`, in turn with 0.5.0, for 5 s after 11. The first three cases ran side by side. The host held the cores back most in this release's second round, which is its worst in each of those. 0.1.0 stopped with an error in this study, even without the setting `founders`.
+
+| | 0.6.0 | Without the wide island | 0.5.0 |
+|---|---|---|---|
+| Free, thousands a second | 35.0, 21.7, 34.2 | 33.6, 23.3, 36.3 | 16.5, 17.5, 18.3 |
+| Loops + others, median µs | 46 + 114 | 48 + 122 | 76 + 359 |
+| 1 ms, goodput in % | 82.0, 73.8, 82.6 | 82.2, 75.7, 82.9 | 63.1, 66.2, 68.2 |
+| 50 ms | 97.7, 96.0, 98.2 | 97.8, 96.8, 98.0 | 96.6, 97.2, 97.3 |
+| 192 of 5 ms, on 32 cores | **41.2, 73.5, 43.1** | 76.3, 70.8, 73.4 | 37.5, 41.4, 42.8, by its own study |
+| Its loops, µs | 357, 151, 342 | 145, 167, 163 | 81, 73, 70 |
+
+**With the wide island, 192 quick evaluators have two speeds.** In two runs the loops took over twice as long for each result, and the first was 83% busy. One of those also repeated 0.26%, against a limit of 0.1.
+That is what breeding just in time would cost, so the wide island's share was probably still high there. The study does not record the share, so this is not traced. [Earlier runs](wide-machines.md#with-all-of-this-releases-changes) had only the quicker speed.
+
+At 50 ms every version repeated 0.13%, which is one evaluation of the 780 in a window.

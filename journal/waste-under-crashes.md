@@ -59,6 +59,15 @@ The second row then ran again, on `3f60d83f`, with nothing else on the machine. 
 So the 7.5 points were the host's doing, and taking out what it stole does not correct for that. Seed by seed, 0.6.0 is 0.23, -0.24 and 0.77 above 0.5.0, which three runs cannot tell from nothing.
 **0.1.0 wastes a quarter less than either,** on every seed. It lacks all that was added since, and the gap was not divided among those things.
 
+The calm cases ran side by side for 30 s, on `831c2c14`. The host took 1.5% in 0.5.0's first runs, and at most 0.12% otherwise. 0.1.0 had nothing beside it, which may flatter it.
+
+| Waste, points | 0.6.0 | Without the wide island | 0.5.0 | 0.1.0 | Ray |
+|---|---|---|---|---|---|
+| 50 ms, 3 peers of 5 | 1.97, 1.86, 2.34 | 1.79, 1.87, 1.92 | 2.43, 2.18, 2.21 | | 1.12, 1.05, 0.93 |
+| 0.8 s, 15 peers of one core | 1.07, 1.08, 0.99 | 1.03, 1.08, 1.04 | 1.06, 0.99, 1.11 | 0.97, 0.90, 0.81 | 0.93, 0.90, 0.78 |
+
+Without the wide island, wide peers have gained 0.3 point. At 0.8 s nothing has changed, and Ray too misses the target of 0.7.
+
 ## What stands in the way
 
 With crashes that cost nothing at all, these peers would still waste 3 points. The target is below that.
