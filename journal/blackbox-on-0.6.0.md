@@ -61,3 +61,9 @@ That explains both spells of the first record, and four of the six in the second
 | `crowd-at-one-peer` | A crowd of 1,200 readers got no answers at first | Not traced | No |
 | `crowded-rejoin`, `crowded-reads` | `start` or `stop` did not succeed | 48 and 32 peers share one core, which is a known issue. Not traced further | No |
 | `readers-at-30-peers`, `readers-at-56-peers` | Reads were refused. In the second, a smaller side idled for up to 17.5 s, and a wiped peer took 29 s to rejoin | Not traced | No |
+
+## The search for losses on a full core
+
+With the search added to every heartbeat, `test_a_ring_needs_no_recovery_on_a_core_that_is_twenty_times_as_slow` failed. A crowded core now leaves the added search out, as it already leaves out every search when it is overloaded, and the test passes.
+**That shows little.** One of twelve seeds of that scenario needs `recover` either way, and the change only moved which one. The test passes by its seed, and its fault is the known one of notice on overloaded cores.
+On a crowded core, frequent readers can therefore still put off the count of lost entries.

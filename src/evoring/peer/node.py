@@ -382,7 +382,7 @@ class Node:
         self.ctx.spawn(self.leader_poll.poll(heartbeat and replace(heartbeat, census=request)))
         if is_due and not request:
             self.ctx.spawn(self._take_stock())
-        elif not is_due:  # readers may take every census
+        elif not (is_due or self.ctx.health.is_crowded):  # readers may take every census. A full core has no time
             self.ctx.spawn(self._count_losses())
         self.ctx.spawn(self.termination.on_heartbeat())
         self.ctx.spawn(self.coordinator.on_heartbeat())
