@@ -104,6 +104,6 @@ The target is that 50 hosts take under twice as long as 5. On three busy cores t
 
 So 86% of the CPU time was the hosts' own, 3.4 s each, which real hosts spend side by side. The client pays 0.47 s and 56 MB for each further host, 70% of that in `ssh`. For 50 that is 22 s of a link of 1 Gbit/s, so the first `up` must miss the target there. A repeat sends 0.6 MB and costs the client 0.16 s for each host. `python -m tests.fleet.many_hosts N` times the same steps.
 
-On an idle machine of 32 cores, in three runs each, all 50 hosts came up. The first `up` took 11.2, 11.9 and 11.5 s for 5 hosts, and **38.6, 35.4 and 36.4 s** for 50, which is 3.2 times as long. The client's CPU time was 8 s and 41 s. The other three steps [meet the target](../docs/performance.md#starting-a-fleet).
+On an idle machine of 32 cores, in three runs each, the first `up` took 11.2, 11.9 and 11.5 s for 5 hosts, and **38.6, 35.4 and 36.4 s** for 50, which is 3.2 times as long. The client's CPU time was 8 s and 41 s. The other three steps [meet the target](../docs/performance.md#starting-a-fleet).
 
 Two more wrong guesses showed in those runs. Hosts were given each other as `--join`, so one on which another run had the port turned all others away; they are now only addresses where peers were last seen. And a module on `PYTHONPATH` that has no version is in no list of the run's packages, so the build also follows the problem's imports.

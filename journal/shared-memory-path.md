@@ -68,3 +68,32 @@ Hurrying results of any size failed four tests of narrow links, in which copies 
 That is what breeding just in time would cost, so the wide island's share was probably still high there. The study does not record the share, so this is not traced. [Earlier runs](wide-machines.md#with-all-of-this-releases-changes) had only the quicker speed.
 
 At 50 ms every version repeated 0.13%, which is one evaluation of the 780 in a window.
+
+## Each change's own gain
+
+Ten commits on the way from breeding to a result each ran in turn with their parent, three times, for 5 s after 10. Four rings ran side by side. The machine grew quicker by a fifth in the last round, so only the pairs compare. Each cell has the three pairs' differences.
+
+| Commit | Free evaluations a second, % | Goodput at 1 ms, points |
+|---|---|---|
+| `f6b0b2bf` Repeat a record before it is listed | +8, -5, +11 | +2.4, -1.7, +4.3 |
+| `bd55a060` Watch calls that touch nothing as one | +6, -13, +12 | +1.6, -2.5, -0.2 |
+| `c5f1b2a5` **Trim what a worker does around each call** | +35, +24, +32 | +7.8, +6.1, +4.6 |
+| `5baf53a1` **Breed from an island that spans the ring** | +25, +19, +19 | +1.5, +0.7, +0.3 |
+| `96079486` Send leaders on the beat | 0, +3, +14 | -0.3, -1.8, +2.2 |
+| `47d3824e` Spare system calls on the round trip of one order | -3, +4, +1 | -1.3, -0.1, +1.7 |
+| `bccd5c3d` Name an island's best once for each order, and read a spool once | +1, +3, +4 | +1.0, -1.5, +1.0 |
+| `4afb98c6` Breed another child while a claim is late | +6, -6, -23 | +2.3, -0.2, +1.6 |
+| `f75c635c` Share writes among a beat's leaders, and promote every 10 s at ease | +1, +6, +13 | +1.0, +1.9, -0.2 |
+| `be2c1856` Show goodput, and where the rest of the evaluators' time went | 0, +5, -16 | +1.0, +0.6, 0 |
+
+The first can gain nothing, so noise is about 10%, and 4 points. Only the two in bold exceed it. Most of the others were made for 50 ms, where caches are cold, and these cases do not test that. Why the wide island's commit gains was not traced.
+
+**The list misses a gain as large as any in it.** From `96079486` to the parent of `47d3824e`, workers and threads fell from 189 to 98 µs in the median, and the goodput at 1 ms rose from 73 to 81%. Those two did not run as a pair, and the commits between them were not timed.
+
+| What is still missed | Now | Target | Limit | In the way |
+|---|---|---|---|---|
+| Free: µs of CPU an evaluation | 160 | 145, with no core idle | 45 | [Guards, hashing and copies in the workers](#the-trial). The cores are also only two thirds busy, while the widest loop is 77% busy |
+| 1 ms: the same | 220 | 110 | 45 | The same work, with colder caches |
+| 50 ms, wide peers: points | 2.0 | 1.1 | 0.1 | [Wake-ups with cold caches](peers-own-cost.md#where-it-goes) |
+| 50 ms, under crashes | 4.8 | 2.4 | 0.2 | [3 points without any crash, and 1.1 s for each launch](waste-under-crashes.md#where-it-goes) |
+| 0.8 s | 1.07 | 0.7 | Ray wastes 0.9 | [The beat and the poll](leaders-on-the-beat.md#against-050) |

@@ -171,4 +171,28 @@ On the same 21 fresh seeds, `formula` had a median of **492 s**, with 5 misses. 
 On [600 real cores](where-the-time-goes.md) the loss was 275.7 after 290 s. The wide island still had 99% of the children, and its parents were the best there were, but only one child in a thousand gained.
 The central search needs 144 to 303 s, and misses too if it keeps only 4 members. So this row depends on which hill the first minute chose.
 
-The pitch search has [an entry of its own](wide-island-on-flights.md). Not measured: a plateau of hours.
+The pitch search has [an entry of its own](wide-island-on-flights.md).
+
+### Deceptive problems on other rings
+
+These are seeds 6001 to 6021 on 8 cores, ended at 4,000 s. 0.5.0 ran the study as it was at `b9e5e468`, which has the same problems, and `286aeb5f` its own.
+
+| 8 cores | Seconds, of the runs that ended | Misses |
+|---|---|---|
+| `formula`, 0.5.0 | 162 848 1,011 1,449 1,931 1,955 2,497 3,079 3,568 3,781 | 11 |
+| Now | 524 697 701 993 1,327 1,409 1,525 1,988 3,226 3,698 3,845 | 10 |
+| Traps, 0.5.0 | 1,319 1,489 1,637 1,646 1,817 1,895 2,873 3,082 3,618 3,637 | 11 |
+| Now | 300 334 347 428 1,246 1,470 1,877 2,060 2,374 3,996 | 11 |
+
+Both are level. `formula` meets its aim, with a median of 3,845 s against over 4,000. On traps neither has a median, so the limit was too short to judge the aim.
+
+### A plateau
+
+Three simulated peers of 4 cores searched `maxsat` with no target, under the usual crashes, on one seed. Repeats were counted in the fitness function, and include those that a crash causes.
+
+| Ended at | Evaluations; the last gain came at | Busy | Repeats since that gain | Pushes; other traffic, KB/s a peer |
+|---|---|---|---|---|
+| 30 minutes | 25,529; 6,749 | 94.8% | 0.09% | 0.16; 17 |
+| Two hours | 102,445; 58,474 | 94.9% | 0.08% | 0.06; 13 |
+
+So the last 51 minutes had no gain, and the ring was as busy as one on `nk`, which gained until its last ten minutes: 94.9%, with 0.46 KB/s of pushes. A crashed peer is down for 60 s, and counts as idle. A plateau of several hours was still not reached.
