@@ -75,7 +75,7 @@ def test_the_plain_call_that_looks_into_a_failure_leaves_the_callers_settings():
 
     home = os.getcwd()
     with socket.socket():  # a fork lacks it, so a failure is looked into
-        search(loss, points=[0.1])
+        search(loss, points=[0.1, 0.6, 0.7])  # with fewer than two scores the call would raise
     assert os.getcwd() == home and "SOLVER_MODE" not in os.environ and os.path.exists(f"failed-in-{os.getpid()}")
 
 
