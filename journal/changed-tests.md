@@ -801,3 +801,7 @@ It demands a headline that a slow disk rightly takes. Its one failure was [the p
 `test_members_of_a_front_from_packed_logs…` needs two members on the front of 30 random networks. In 3 of 84 runs the smallest was also the best, and the front rightly had one.
 The test now submits the smallest possible network, which has no skill, and then stops the run. A first try submitted one with a lag, which beat all 30 in 3 of 28 runs. No assertion changed.
 `test_the_plain_call_that_looks_into_a_failure_leaves_the_callers_settings` searched one failing point and 11 random ones, each of which fails with a chance of a half. With fewer than two scores `minimize` rightly raises, which is 12 runs in 2,048. It now also gives two points that score. Its assertions are the same.
+## A crash that could take a timeout with it
+
+`test_async_calls_share_a_loop_and_no_fault_of_one_ends_the_search` ended the breeders' process as soon as the slow call was cancelled. Until that call's answer is saved, a crash rightly counts as its cause too, and the timeout is never reported.
+With the real `Breeders` and 40 to 60 calls a second, the crash came that early in 1 of 727 tries. With the save held up for 0.3 s the test failed, and it now passes: the crash also waits until the ring has the three other causes. No assertion changed.

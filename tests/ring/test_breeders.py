@@ -135,7 +135,7 @@ class Awkward:
             await asyncio.sleep(1000)
         elif self.is_first("cost"):
             return evoring.Child(1, cost=float("nan"))
-        elif (self.marks / "woken").exists() and self.is_first("crash"):
+        elif (self.marks / "woken").exists() and (self.marks / "told").exists() and self.is_first("crash"):
             os._exit(7)
         return evoring.Child(rng.getrandbits(50), {"list": [1, None]}, cost=1)
 
@@ -154,6 +154,8 @@ def test_async_calls_share_a_loop_and_no_fault_of_one_ends_the_search(tmp_path):
     (project / "search.toml").write_text(f"[problem]\n{problem}\n")
     with closing(Ring(tmp_path, project / "search.toml", 1)) as ring:
         ring.start()
+        until(lambda: len(ring.anyone.failures().causes) == 3, "the timeout, which an earlier crash could take with it")
+        (marks / "told").touch()
         until(lambda: len(ring.anyone.failures().causes) == 4, "every fault")
         until(lambda: "The last failure: " in one_line(ring.anyone.status()), "the line of progress to name one")
         ring.await_evaluations(0, 5)
