@@ -805,3 +805,7 @@ The test now submits the smallest possible network, which has no skill, and then
 
 `test_async_calls_share_a_loop_and_no_fault_of_one_ends_the_search` ended the breeders' process as soon as the slow call was cancelled. Until that call's answer is saved, a crash rightly counts as its cause too, and the timeout is never reported.
 With the real `Breeders` and 40 to 60 calls a second, the crash came that early in 1 of 727 tries. With the save held up for 0.3 s the test failed, and it now passes: the crash also waits until the ring has the three other causes. No assertion changed.
+
+`test_it_asks_the_ring_little_while_the_best_stands` counted the peer's calls while the page's own refreshes went on. On one busy core, a call that it forbids came in 1 of 127 visits.
+There are two ways. The page's first refresh runs beside the test's and reads the same entries, so one of its reads may come late. And after 6 s the page rightly asks for a new sample. Each fails the test when it is planted.
+Now the page refreshes by itself only once, the test waits for that, and it sets the page's clock to one refresh later. No assertion changed.

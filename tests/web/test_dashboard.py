@@ -31,6 +31,12 @@ from tests.web.fixtures.dashboard import (
 # ruff: noqa: F811
 
 MARKUP = '</script><img src=x onerror="document.title=1">'
+# The page refreshes by itself only once, and its time passes only when a test says so.
+OWN_CLOCK = """{
+  const usual = setTimeout;
+  window.setTimeout = (then, ms) => (then === wake ? (window.isResting = true) : usual(then, ms));
+  performance.now = () => window.elapsedMs ?? 0;
+}"""
 pytestmark = needs_chromium
 
 
@@ -247,9 +253,12 @@ def test_it_tells_of_joins_drains_room_and_ranks_that_may_be_wrong(page, small):
 
 
 def test_it_asks_the_ring_little_while_the_best_stands(served, page):
+    page.add_init_script(OWN_CLOCK)
     visit(page, served)
+    page.wait_for_function("() => window.isResting && !isExploring")  # its own first reads may outlast those of `visit`
     expect(page.locator("#top tr", has_text="gru")).to_have_count(20)
     served.api.calls.clear()
+    page.evaluate("() => { window.elapsedMs = REFRESH_MS; }")
     refresh(page)
     refresh(page)
     assert {call[0] for call in served.api.calls} <= {"ring", "status"}
