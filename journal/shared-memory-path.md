@@ -66,6 +66,7 @@ Hurrying results of any size failed four tests of narrow links, in which copies 
 
 **With the wide island, 192 quick evaluators have two speeds.** In two runs the loops took over twice as long for each result, and the first was 83% busy. One of those also repeated 0.26%, against a limit of 0.1.
 That is what breeding just in time would cost, so the wide island's share was probably still high there. The study does not record the share, so this is not traced. [Earlier runs](wide-machines.md#with-all-of-this-releases-changes) had only the quicker speed.
+Three more runs of 20 s after 5 (`02a3c5ff`) had **58.1**, 75.3 and 78.9%, in turn with 68.1, 71.7 and 72.1% without the wide island. The first made 25, 18, 19 and 27 thousand a second in its four quarters, so the slow speed comes and goes within a run.
 
 At 50 ms every version repeated 0.13%, which is one evaluation of the 780 in a window.
 

@@ -145,7 +145,7 @@ Single runs range from 22 s to over 1,200, so a median of 21 is good only to abo
 | `formula`, 54 seeds, ended at 800 s: the median; misses | 249 s; 12 | 240 s; 13 | At most 1.25 times |
 | Traps, 42 seeds, ended at 1,200 s | 648 s; 16 | **Over 1,200 s; 22** | At most 1.5 times |
 
-So `formula` is level, and traps miss the aim. The model had the wide island at 0.9 times on traps, and was wrong. Neither has been run again at 8 or 600 cores.
+So `formula` is level, and traps miss the aim. The model had the wide island at 0.9 times on traps, and was wrong. [Other rings](#deceptive-problems-on-other-rings) are below.
 A sixth of the runs on traps end within 100 s, where 0.5.0 never did. But 0.5.0 solves 18 of 42 between 300 and 600 s, and the wide island 3. That is more than the first 200 s can explain, in which the other islands get no children.
 A cap on the momentum, faster fading, more founders for the local islands, fewer draws and other shares of open groups each changed the model's figures by less than their error.
 
@@ -185,6 +185,15 @@ These are seeds 6001 to 6021 on 8 cores, ended at 4,000 s. 0.5.0 ran the study a
 | Now | 300 334 347 428 1,246 1,470 1,877 2,060 2,374 3,996 | 11 |
 
 Both are level. `formula` meets its aim, with a median of 3,845 s against over 4,000. On traps neither has a median, so the limit was too short to judge the aim.
+
+| 600 cores, the first eight of those seeds, ended at 200 s (`02a3c5ff`) | Seconds | Misses | Median |
+|---|---|---|---|
+| `formula`, 0.5.0 | 47 53 59 67 91 110 143 168 | 0 | 79 |
+| Now | 8 14 37 109 122 123 161 | 1 | **115** |
+| Traps, 0.5.0 | 182 187 195 | 5 | Over 200 |
+| Now | 27 28 29 29 32 | 3 | 30 |
+
+`formula` takes 1.46 times as long, and misses its aim of 1.25, though eight seeds that differ so much say little. Traps meet theirs: a run ended in about 30 s, or not within the limit.
 
 ### A plateau
 
