@@ -134,6 +134,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Proving the loss of a zone](falcon.md) | Zones come from the scenario, and excuse nothing; `falcon`'s figures |
 | | [0.4.0 on many machines](release-on-many-machines.md) | `falcon` with a real third lost, and `kestrel` on 600 cores |
 | | [`falcon` on real machines](falcon-on-real-machines.md) | With enough CPU every leaver hands over, as in 0.5.0. With too little, this release does worse than 0.4.0 |
+| | [The last checks of 0.6.0](last-checks-of-0.6.0.md) | Four records on the final peers, and the 15 of 288 old reproductions that do not pass |
 | | [Copies restored on 600 cores](copies-restored-on-600-cores.md) | A measure that waited for empty segments: 196 s was 3.1 s |
 | | [The outside check](outside-check.md) | Real peers, the public interface, and nothing shared with the simulator |
 | | [Checking membership](checking-membership.md) | Places, ids and agreed configs; what random changes found |
