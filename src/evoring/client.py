@@ -25,6 +25,7 @@ from evoring.model.errors import (
     NotRepeated,
     OtherVersion,
     Outdated,
+    Rescored,
     Unsure,
 )
 from evoring.model.files import load_run
@@ -32,7 +33,7 @@ from evoring.model.gaps import Count
 from evoring.model.history import History, Store
 from evoring.model.limits import NO_REVISION
 from evoring.model.record import Bundle, Record
-from evoring.model.search import Run, StopRules, rescorings_before
+from evoring.model.search import Objectives, Run, StopRules, rescorings_before
 from evoring.model.tickets import Tickets
 from evoring.system.bundles.copies import Copies
 from evoring.system.bundles.unread import candidate_of, save_current, save_files, save_weights
@@ -104,6 +105,7 @@ class Client:
     ) -> None:
         self.run = run if isinstance(run, Run) else load_run(Path(run))
         self.run_id = self.run.run_id  # of the latest run that has answered; `update --rescore` begins another
+        self._bound_to: str | None = None  # the id of the only run that may answer; empty: the first that does
         self.folder = None if isinstance(run, Run) else Path(run).absolute().parent
         listed = [addresses] if isinstance(addresses, str) else addresses
         if not listed:
@@ -119,6 +121,27 @@ class Client:
     def _point_at(self, addresses: Sequence[str]) -> None:
         self._links = [Link(self.run, Endpoint.parse(address), self._timeout_s) for address in addresses]
         self._current = self._links[0]
+
+    def bind(self, run_id: str = "") -> Self:
+        """Makes every call raise Rescored once another run answers than this one, or than the next that answers."""
+        self._bound_to = run_id
+        return self
+
+    def answering_run(self) -> Run:
+        """The client's run, with the id, the problem and the objectives of the one that has answered last."""
+        if self.run_id == self.run.run_id:
+            return self.run
+        found = self._read("/v1/overview", _Description)
+        aims: Objectives = {each.name: "maximize" if each.sign > 0 else "minimize" for each in found.subject.objectives}
+        problem = msgspec.structs.replace(
+            self.run.problem,
+            factory=found.problem,
+            direction=next(iter(aims.values())),
+            objectives={} if list(aims) == ["fitness"] else aims,
+            niches=found.subject.niches,
+            noisy=self.run.problem.noisy if found.is_noisy is None else found.is_noisy,
+        )
+        return msgspec.structs.replace(self.run, run_id=found.run_id, problem=problem, identity=found.identity)
 
     @property
     def address(self) -> str:
@@ -224,7 +247,7 @@ class Client:
     def _elites(self, kind: str, partial: bool) -> views.Elites:
         """A peer describes only what it can read quickly. One that is displaced or out of reach stays undescribed."""
         found = self._read(f"/v1/{kind}{'?partial=true' * partial}", views.Elites)
-        members = {each.id: each for each in found.candidates}
+        members, run_id = {each.id: each for each in found.candidates}, self.run_id
         lacking = {id for id, each in members.items() if each.structure is msgspec.UNSET}
         pages = self.full_pages(partial=partial) if lacking else ()
         entries = {entry.id: entry for page in pages for entry in page.candidates if entry.id in lacking}
@@ -234,7 +257,7 @@ class Client:
                 results = {(each.fitness, each.objectives, each.niche) for each in (entry, members[id])}
                 metrics = entry.metrics if len(results) == 1 else msgspec.UNSET  # its id may name a better one by now
                 members[id] = msgspec.structs.replace(members[id], structure=entry.structure, metrics=metrics)
-        return msgspec.structs.replace(found, candidates=list(members.values()))
+        return self._of(run_id, msgspec.structs.replace(found, candidates=list(members.values())))
 
     def lineages(self, k: int = 10) -> views.Lineages:
         """The best of each of the k leading lineages."""
@@ -322,20 +345,25 @@ class Client:
 
     def history(self) -> History:
         """The history, which streams every evaluation when iterated. Afterwards its `notes` say what is missing."""
-        total = self.status(member=True).evaluations
-        members = sorted(self.ring(member=True).members, key=lambda each: each.id)
+        total, run_id = self.status(member=True).evaluations, self.run_id
+        members = sorted(self._of(run_id, self.ring(member=True)).members, key=lambda each: each.id)
         counts = {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in members}
         stores = [self._history_of(each.id) for each in members]
+        if run_id != self.run.run_id:
+            return History(stores, counts, total)
         return History(stores, counts, total, self.run.format_at_init, self.run.fork.restores)
 
     def _history_of(self, peer: int) -> Store:
-        path = f"/v1/peers/{peer}/history"
+        path, run_id = f"/v1/peers/{peer}/history", self.run_id
 
         def sizes() -> dict[str, int]:
-            files = self._read(path, views.HistoryFiles)
+            files = self._of(run_id, self._read(path, views.HistoryFiles))
             return dict(zip(files.names, files.sizes, strict=True))
 
-        return Store(f"peer {peer}", sizes, lambda name: self._call(Request("GET", f"{path}?file={name}")))
+        def read(name: str) -> bytes:
+            return self._of(run_id, self._call(Request("GET", f"{path}?file={name}")))
+
+        return Store(f"peer {peer}", sizes, read)
 
     def this_peer(self) -> views.ThisPeer:
         return self._read("/v1/peer", views.ThisPeer)
@@ -377,12 +405,16 @@ class Client:
         return _decode(self._call(Request("GET", path)), view)
 
     def _pages(self, options: str, view: type[AnyPage]) -> Iterator[AnyPage]:
-        after = None
-        while True:
-            page = self._read(_page_path(after) + options, view)
-            yield page
-            if (after := page.next) is None:
-                return
+        page, run_id = self._read(_page_path(None) + options, view), self.run_id
+        yield page
+        while page.next is not None:
+            yield (page := self._of(run_id, self._read(_page_path(page.next) + options, view)))
+
+    def _of(self, run_id: str, answer: T) -> T:
+        """For an answer that goes with earlier ones of that run."""
+        if self.run_id != run_id:
+            raise Rescored(self.run_id)
+        return answer
 
     def _call(self, request: Request) -> bytes:
         deadline, dropped_by, tries = time.monotonic() + self._patience_s, list[str](), self.tries or Tries()
@@ -409,6 +441,7 @@ class Client:
             status, body = link.exchange(_with_query(request, "revision", tries.revision))
             if status != 412 or not isinstance(refusal := _refusal(status, body), Outdated):
                 return status, body
+            self._follow_the_run(link.run_id or self.run_id)  # before the command can take effect in another run
             if refusal.revision > min(tries.unrefused) + _REVISIONS_REMEMBERED:
                 raise NotRepeated(
                     "the ring has had so many other commands meanwhile that it cannot tell whether this one took "
@@ -423,6 +456,8 @@ class Client:
         if rescorings_before(answering) < rescorings_before(self.run_id):
             raise Unsure(f"it is still of the run {answering}, which has been rescored")
         if rescorings_before(answering):
+            if self._bound_to and answering != self._bound_to:
+                raise Rescored(answering)
             self.run_id = answering
 
     def _ask_each(self, request: Request, dropped_by: list[str], tries: Tries) -> bytes:
@@ -443,7 +478,7 @@ class Client:
                     _refuse_if_deadly(request, dropped_by)
                 continue
             if status == 200:
-                self._current = link
+                self._current, self._bound_to = link, self.run_id if self._bound_to == "" else self._bound_to
                 return body
             refusal = _refusal(status, body)
             # A peer that is done refuses submits, and one that knows of no start refuses to stop. Another may not.
@@ -459,6 +494,24 @@ class Client:
 
 class _Overview(msgspec.Struct):
     status: views.Status
+
+
+class _Objective(msgspec.Struct):
+    name: str
+    sign: int
+
+
+class _Subject(msgspec.Struct):
+    objectives: list[_Objective]
+    niches: tuple[int, ...]
+
+
+class _Description(msgspec.Struct):
+    run_id: str
+    problem: str
+    identity: dict[str, str]
+    subject: _Subject
+    is_noisy: bool | None = None  # 0.6.0 does not say
 
 
 class _Refusal(msgspec.Struct):

@@ -1,5 +1,6 @@
 """The page tells one story, of one run, and says when it is old."""
 
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from evoring.cli.history import _described
@@ -37,6 +38,19 @@ def test_a_noisy_run_shows_its_winner_and_calls_the_rest_single_draws(page, smal
     small.api.changes = {"winner": views.Winner("ab" * 16, 0, 296.0, None, 0)}
     refresh(page)
     expect(page.locator("#best-note")).to_contain_text("one draw")
+
+
+def test_a_page_that_stays_open_through_a_rescoring_shows_only_new_scores(page):
+    old, new, run = FakeApi(peers=12, entries=0), FakeApi(peers=12, entries=0), make_run(12)
+    id = old.add("the same", 0.375).id
+    new.add("the same", 100.625)
+    with serving(old, run) as served:
+        visit(page, served, f"#candidate={id}")
+        expect(page.locator("#panel-body")).to_contain_text("0.375")
+    with serving(new, replace(run, run_id="one.1.beef"), served.port):
+        refresh(page)
+        expect(page.locator("#panel-body")).to_contain_text("100.625")
+        expect(page.locator("body")).not_to_contain_text("0.375")
 
 
 def test_a_run_that_is_begun_again_replaces_the_finished_one(page, small):

@@ -16,7 +16,6 @@ from evoring.evaluate.project import bans, updates, withholding
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.credentials import stored_with_keys
 from evoring.launch.folder import RingFolder
-from evoring.launch.uptake import require_the_run
 from evoring.model.baseline import Baseline
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
@@ -42,6 +41,7 @@ def backup(
     """
     gc.set_threshold(YOUNG_OBJECTS)
     run = updates.latest(as_written := beside_disks(target.load_run(run_file), data))
+    target = target.bound_to(run)
     with stopped_source(run, target, data) as source, writing(out, run) as writer:
         for damage in writer.damaged.values():
             warn(f"{damage}, so what it held is copied again, as far as the run still has that")
@@ -55,8 +55,6 @@ def backup(
             with target.connect(run_file, usual_wait_s=10.0) as client:
                 is_behind = is_behind_the_ring(run, client)
                 seal, lacks = taking.from_ring(client, writer, PATIENCE_S if target.wait is None else target.wait, warn)
-                with suppress(Unsure):
-                    require_the_run(run, client)
                 if not is_behind and writer.snapshots - {run.snapshot}:  # an update may have come meanwhile
                     with suppress(Unsure):  # a backup outlasts the peer that it was pointed at
                         is_behind = is_behind_the_ring(run, client)

@@ -27,6 +27,7 @@ def _list(kind: Kind, run_file: RunFile, data: Disks, partial: bool, target: Tar
     if found is None:
         with target.connect(run_file) as client, offering_partial(client):
             found = (client.front if kind == "front" else client.niches)(partial=partial)
+            run = client.answering_run()
     if json:
         print_json(found)
         return

@@ -73,6 +73,7 @@ def export(
     if id is not None and reevaluations:
         raise InvalidInput("--reevaluations ranks the leaders, and cannot go with --id")
     run, out = target.load_run(run_file), destination(out)
+    target = target.bound_to(run)
     warn_of_edits(run)
     if id is not None:
         collected = _collect_one(run_file, target, data, id, partial)

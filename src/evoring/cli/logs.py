@@ -95,7 +95,8 @@ def _of_files(run_file: RunFile, target: Target, peer: int | None, next_of: Next
 def _of_members(run_file: RunFile, target: Target, peer: int | None, next_of: NextOf) -> Iterator[dict[int, Log]]:
     """Each is asked itself. Before the start there are no members, and the peer that answers counts as -1."""
     with ExitStack() as held:
-        ring, threads = held.enter_context(target.connect(run_file, USUAL_WAIT_S)), ThreadPoolExecutor(THREADS)
+        ring = held.enter_context(target.connect(run_file, USUAL_WAIT_S, follows=True))
+        threads = ThreadPoolExecutor(THREADS)
         held.callback(threads.shutdown, wait=False)
         clients, silent, members = dict[tuple[int, str], _Peer](), dict[int, str](), ring.ring().members
 

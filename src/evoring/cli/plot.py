@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.target import ANY, RunFile, Target
 from evoring.evaluate.seeding import without_seeds
-from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.errors import EvoringError, InvalidInput, NotFound, Rescored
 from evoring.model.extras import require_pitch_extra
 from evoring.model.search import Run
 from evoring.results import figures
@@ -48,8 +48,11 @@ def plot(
     if not source:
         with target.connect(run_file, usual_wait_s=10.0) as client, contextlib.suppress(NotFound):
             history = client.ring(member=True).history
-            found = client.best()
+            found, run = client.best(), client.answering_run()
+            is_pitch = run.is_pitch
             best, weights = found.fitness, client.weights(found.id) if is_pitch else b""
+            if is_pitch and run.run_id != client.run.run_id:  # the panels need its logs
+                raise Rescored(run.run_id)
     if history and best is not None:  # the last sample may be older than the last record
         history.append(replace(history[-1], best=best))
     panels = _pitch_panels(run, weights, log) if is_pitch and weights else []

@@ -6,7 +6,7 @@ from pathlib import Path
 from evoring.cli.target import Target
 from evoring.client import Client
 from evoring.evaluate.project import updates
-from evoring.launch.uptake import Uptake, require_the_run
+from evoring.launch.uptake import Uptake
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
@@ -21,7 +21,6 @@ def beside_disks(run: Run, data: Sequence[Path]) -> Run:
 
 def is_behind_the_ring(run: Run, client: Client) -> bool:
     """For a run with the snapshot that is to be used. Raises Unsure."""
-    require_the_run(run, client)
     if not run.operator:
         return False
     if not (uses := Uptake(client).uses.values()):

@@ -33,8 +33,9 @@ def reevaluate(
     workers
         How many run at once. Default: as many as fill the cores.
     """
-    collected = collect(run_file, target, data, reevaluation.leaders_with_weights(target.load_run(run_file)))
-    run = configured(target.load_run(run_file), collected.settings)
+    target = target.bound_to(run := target.load_run(run_file))
+    collected = collect(run_file, target, data, reevaluation.leaders_with_weights(run))
+    run = configured(run, collected.settings)
     run = with_present_code(run, run_file, target, data, collected.candidates)
     ranking = reevaluation.reevaluate(run, collected.candidates, evaluations, workers, warn, known_disks(target, data))
     print_json({"reevaluated": ranking}) if json else say(words.reevaluated(ranking))

@@ -26,7 +26,7 @@ from evoring.fleet.hosts import Fleet, read_hosts, recall, remember
 from evoring.fleet.rollout import STRAGGLERS_S
 from evoring.launch import resume, succession
 from evoring.launch.folder import RingFolder
-from evoring.launch.uptake import ANSWER_S, PAUSE_S, THREADS, Uptake, require_the_run
+from evoring.launch.uptake import ANSWER_S, PAUSE_S, THREADS, Uptake
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
 from evoring.model.files import STORE, load_run, load_search, write_private, write_run
 from evoring.model.search import Run, Search, StopRules, configured
@@ -54,8 +54,7 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
     if _note_of(run).exists():
         say(CUT_SHORT)
     else:
-        with target.connect(run_file, USUAL_WAIT_S) as client:
-            require_the_run(run, client)
+        with target.bound_to(run).connect(run_file, USUAL_WAIT_S) as client:
             status, members = client.status(member=True), client.ring(member=True).members
             run = updates.sharing(run, sorted({each for use in Uptake(client).uses.values() for each in use.folders}))
             search = load_search(file) if file else run
@@ -132,7 +131,7 @@ def rescore_fleet(folder: RingFolder, top: int | None, file: Path | None) -> Non
 
 def _successor(folder: RingFolder, fleet: Fleet, top: int | None) -> up.Successor:
     old, file = folder.load_run(), Path(fleet.search_file) if os.path.isfile(fleet.search_file) else None
-    with Client(old, folder.contacts().http, patience_s=up.ANSWER_S) as client:
+    with Client(old, folder.contacts().http, patience_s=up.ANSWER_S).bind(old.run_id) as client:
         status, last_rules = client.status(member=True), (resume.told(folder) or old).stop
         search = up.ignoring(load_search(file), fleet, folder) if file else replace(old, stop=last_rules)
         run = _next_run(old, client, status, search, last_rules, file, top)

@@ -68,7 +68,7 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
         board = shown.enter_context(Board())
         while True:
             try:
-                with target.connect(run_file) as client:  # anew, as the peers of a --dir may have moved
+                with target.connect(run_file, follows=True) as client:  # anew, as the peers of a --dir may have moved
                     while (found := client.status()).state != "finished":
                         if is_invited:
                             target = finish.target = _following(target, client, found.epoch != finish.running_in)

@@ -7,16 +7,16 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Self, TypeVar
 
 from cyclopts import Parameter
 
 from evoring.cli.words import UNSURE
 from evoring.client import Client, Tries
 from evoring.launch.folder import RingFolder
-from evoring.model.errors import InvalidInput, NotRepeated, Unsure
+from evoring.model.errors import InvalidInput, NotRepeated, Rescored, Unsure
 from evoring.model.files import STORE, load_run
 from evoring.model.search import Run
 from evoring.results.backup.mark import IS_NO_RING, is_backup
@@ -44,12 +44,22 @@ class Target:
     at: Annotated[tuple[str, ...], Parameter(help="A peer's HTTP address, HOST:PORT. Several are tried in turn.")] = ()
     dir: Annotated[Path | None, Parameter(help="The folder of `evoring run`, `up` or `launch`.")] = None
     wait: Annotated[float | None, Parameter(help="Seconds to keep trying while no peer can answer.")] = None
+    run_id: Annotated[str, Parameter(parse=False)] = field(default="", kw_only=True)  # see `bound_to`
 
     @property
     def backup(self) -> Path | None:
         return self.dir if is_backup(self.dir) and not self.at else None
 
+    def bound_to(self, run: Run) -> Self:
+        """For a command that needs this run's settings and code, so that no later run will do."""
+        return replace(self, run_id=run.run_id)
+
     def load_run(self, run_file: str | None) -> Run:
+        if (run := self._latest_run(run_file)).run_id != (self.run_id or run.run_id):
+            raise Rescored(run.run_id)
+        return run
+
+    def _latest_run(self, run_file: str | None) -> Run:
         if run_file:
             run = load_run(Path(run_file))
             if (self.at or run.contacts.http) and os.path.exists(Path(run.folder, STORE, word_name(run.run_id))):
@@ -80,14 +90,15 @@ class Target:
         raise Unsure(f"no peer has been started in {self.dir}, or all there have left the ring")
 
     @contextmanager
-    def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:
+    def connect(self, run_file: str | None, usual_wait_s: float = 0.0, *, follows: bool = False) -> Iterator[Client]:
+        """All answers are of one run, unless the client `follows` the ring through a rescoring."""
         patience_s = usual_wait_s if self.wait is None else self.wait
         self._await_launch()
         with Client(self.load_run(run_file), self.addresses(run_file), patience_s=patience_s) as client:
             client.locate = None if self.at else lambda: self.addresses(run_file)
             client.folder = Path(run_file).parent if run_file else self.dir
             try:
-                yield client
+                yield client if follows else client.bind(self.run_id)
             except Unsure as error:
                 if not isinstance(error, NotRepeated) and (folder := self.stopped_folder()):
                     raise _stopped(folder) from error

@@ -18,7 +18,7 @@ from evoring.evaluate.project.ignores import with_later_ignores
 from evoring.evaluate.project.packages import requirements_of, with_packages
 from evoring.evaluate.project.snapshot import STORE, with_snapshot
 from evoring.evaluate.project.workspace import products_of
-from evoring.launch.uptake import Uptake, require_the_run
+from evoring.launch.uptake import Uptake
 from evoring.model.candidate import Candidate
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.search import Run
@@ -70,7 +70,7 @@ def _update(run_file: RunFile, same_fitness: bool, target: Target) -> None:
     run = target.load_run(run_file)
     if not run.operator:
         raise InvalidInput(NO_OPERATOR)
-    ring = _ring(run_file, target)
+    ring = _ring(run_file, target := target.bound_to(run))
     uses = list(ring.uses.values()) if ring else []
     run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))
     products = products_of(run) | products_of(present := updates.latest(run))
@@ -99,7 +99,6 @@ def _ring(run_file: str | None, target: Target) -> Uptake | None:
     """None if the peers of the given folder are stopped, and no others answer."""
     try:
         with target.connect(run_file, 0.0 if target.stopped_folder() else USUAL_WAIT_S) as client:
-            require_the_run(client.run, client)
             return Uptake(client)
     except EvoringError:
         if target.stopped_folder():

@@ -6,8 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from evoring.client import Client
-from evoring.model.errors import EvoringError, InvalidInput
-from evoring.model.search import Run
+from evoring.model.errors import EvoringError
 from evoring.web.project import InUse
 
 ANSWER_S, PAUSE_S = 5.0, 0.5
@@ -56,13 +55,3 @@ class Uptake:
         asked = [name for name in names if self._addresses[name]]
         with ThreadPoolExecutor(THREADS) as threads:
             return {name: use for name, use in zip(asked, threads.map(ask, asked), strict=True) if use}
-
-
-def require_the_run(run: Run, client: Client) -> None:
-    """A run that `update --rescore` has made answers to the files of the one before. Raises InvalidInput or Unsure."""
-    client.this_peer()
-    if client.run_id != run.run_id:
-        raise InvalidInput(
-            f"the ring has been rescored, and is now the run {client.run_id}. This needs that run's settings and "
-            "code, so give it the --dir of `evoring up` or of a peer, or a new client file"
-        )

@@ -31,6 +31,16 @@ class Conflict(EvoringError):
     """The request does not fit the state of the run (HTTP 409)."""
 
 
+class Rescored(Conflict):
+    """A later run answers than the one that was asked for, and its scores are not to be mixed with that one's."""
+
+    def __init__(self, run_id: str) -> None:
+        super().__init__(
+            f"the ring has been rescored, and is now the run {run_id}. Begin again, with the --dir of `evoring up` or "
+            "of a peer, or with a new client file"
+        )
+
+
 class Outdated(EvoringError):
     """A command names another revision than the ring's (HTTP 412). The client repeats it with this one."""
 

@@ -119,7 +119,7 @@ def _with_weights(
     best: list[Candidate] = []
     run, read_to, away, listed = client.run, limits.TOP_K, 0, set(ids)
     others = [each.id for each in _ranked(list(found.values()), run) if each.id not in listed]
-    with Client(run, client.address) as hasty:  # holders that are down are waited for once
+    with Client(run, client.address).bind(client.run_id) as hasty:  # holders that are down are waited for once
         for id in (*ids, *others):
             if len(best) == len(ids):
                 break
@@ -204,7 +204,8 @@ def _in_reach(bests: Iterable[Candidate | None]) -> tuple[list[Candidate], list[
 
 def _lineages_of_ring(client: Client) -> Iterator[Candidate | None]:
     asked = client  # holders that are down are waited for once
-    with suppress(Unsure), Client(client.run, client.address) as hasty:  # the leaders are worth having without them
+    hasty = Client(client.run, client.address).bind(client.run_id)
+    with suppress(Unsure), hasty:  # the leaders are worth having without them
         for each in client.lineages(LINEAGES).candidates:
             try:
                 with suppress(NotFound):  # outdone meanwhile

@@ -53,7 +53,8 @@ def report_of_seal(run: Run, source: Sealed) -> Report:
 
 
 def report_of_ring(client: Client, partial: bool) -> Report:
-    run, status, history = client.run, client.status(member=True), client.history()
+    status, history = client.status(member=True), client.history()
+    run = client.answering_run()
     sample = sample_of(history.stores)
     top = client.top(1, partial=partial)
     notes = ["incomplete: the best that could be read may not be the true best"] * (top.exact_to < len(top.candidates))

@@ -33,7 +33,7 @@ from evoring.client import Client
 from evoring.model import views
 from evoring.model.candidate import ID_BYTES
 from evoring.model.costs import millionths
-from evoring.model.errors import EvoringError, OtherVersion, Unsure
+from evoring.model.errors import EvoringError, OtherVersion, Rescored, Unsure
 from evoring.model.gaps import Count
 from evoring.model.history import Store, catalogue
 from evoring.model.record import Bundle, Record
@@ -185,6 +185,7 @@ class _Reader(Client):
 
     def __init__(self, run: Run, addresses: list[str]) -> None:
         super().__init__(run, list(dict.fromkeys(addresses)), timeout_s=ANSWER_S)
+        self.bind(run.run_id)
         self.silence: Unsure | None = None
 
     def _call(self, request: Request) -> bytes:
@@ -203,13 +204,14 @@ class _Peer(_Reader):
     def __init__(self, run: Run, id: int, addresses: list[str]) -> None:
         super().__init__(run, addresses)
         self.id, self.gives_all_keys = id, False
-        self._patient = Client(run, addresses)  # one bundle that is out of reach does not make the peer silent
+        # One bundle that is out of reach does not make the peer silent.
+        self._patient = Client(run, addresses).bind(run.run_id)
 
     def inventory(self) -> Inventory | None:
         request = Request("GET", f"/v1/peers/{self.id}/inventory" + "?keys=1" * self.gives_all_keys)
         try:
             return msgspec.msgpack.decode(self._call(request), type=Inventory)
-        except OtherVersion:
+        except (OtherVersion, Rescored):
             raise
         except (EvoringError, msgspec.DecodeError):
             return None
@@ -242,7 +244,7 @@ class _Ring:
 
     def __init__(self, client: Client) -> None:
         self._run, self.copies = client.run, client.run.archive.copies
-        self._ask(client)
+        self._ask(client.bind(client.run.run_id))
 
     def look(self, first: Iterable[_Peer]) -> None:
         answering = (peer.address for peer in first if not peer.silence)

@@ -40,6 +40,7 @@ class Overview(views.View, frozen=True):
     status: views.Status
     subject: Subject
     last: dict[str, object] | None  # for a page that has waited for the finish
+    is_noisy: bool = False
 
 
 def subject_of(run: Run) -> Subject:
@@ -49,7 +50,10 @@ def subject_of(run: Run) -> Subject:
 
 
 def overview(run: Run, status: views.Status, last: dict[str, object] | None = None) -> Overview:
-    return Overview(run.run_id, run.problem.factory, run.identity, health(status), status, subject_of(run), last)
+    problem = run.problem
+    return Overview(
+        run.run_id, problem.factory, run.identity, health(status), status, subject_of(run), last, problem.noisy
+    )
 
 
 def page() -> web.Response:

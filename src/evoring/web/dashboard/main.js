@@ -29,18 +29,19 @@ let isGathering = false;
 let isExploring = false;
 let wake = () => {}; // ends the wait between two refreshes
 
-// The same run file may be begun again, with the same id and key, and nothing of the old run must stay on the page.
+// A run may be rescored, or begun again with the same id, and nothing of the old run must stay on the page.
 function forgetTheRun() {
   [ring, best, leaders, lineages, failures, sample, front, niches] = Array.from({ length: 8 }, () => new Reading());
   explorer.forget();
   [entries, progress, membership] = [new Entries(), new Progress(), new Membership()];
   show("top");
+  if (panel.candidate) loadCandidate(panel.candidate, entries, panel.generations, render);
 }
 
 // Within one run, neither the epoch nor the best goes back.
-function isAnotherRun(status, known) {
+function isAnotherRun({ run_id: id, status }, known) {
   const sign = status.direction === "maximize" ? 1 : -1;
-  return status.epoch < known?.epoch || sign * status.best?.fitness < sign * best.value?.fitness;
+  return id !== (known?.run_id ?? id) || status.epoch < known?.status.epoch || sign * status.best?.fitness < sign * best.value?.fitness;
 }
 
 function render() {
@@ -75,7 +76,8 @@ async function readOverview() {
   const asked = performance.now();
   const answer = await read("overview");
   if (finishedAt > asked) return overview.value;
-  if (isAnotherRun(answer.status, overview.value?.status)) forgetTheRun();
+  shownRun = answer.run_id;
+  if (isAnotherRun(answer, overview.value)) forgetTheRun();
   return answer;
 }
 
@@ -206,6 +208,7 @@ async function takeTheFinish(text) {
   const [{ last, ...answer }, exact] = [JSON.parse(text), parseExactly(text).last];
   const { status } = answer;
   if (last.ring) await withLinkKeys(last.ring);
+  if (answer.run_id !== (shownRun ??= answer.run_id)) return; // the next refresh forgets the old run first
   if (status.epoch < overview.value?.status.epoch) return; // the run has been continued, or begun again
   await Promise.all(exact.entries.map((entry) => entries.load(entry.id, true, () => entry)));
   overview.set(answer);

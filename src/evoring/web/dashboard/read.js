@@ -7,6 +7,7 @@ let peersStart;
 const linkKeys = new Map(); // for other members' dashboards, by address and start
 let check = { at: -Infinity };
 let peersPlace; // where the peer that served this page listens, which behind a tunnel is not the page's address
+let shownRun; // the id of the run that the page shows. Only an overview may come from another
 let clockOffsetS = 0; // the peer's clock less the browser's
 
 const peerNow = () => Date.now() / 1000 + clockOffsetS;
@@ -72,6 +73,8 @@ async function ask(path, timeoutMs = TIMEOUT_MS) {
   const signature = await sign(`request ${peersPlace} ${time} /v1/${path}`);
   const response = await send(path, { Authorization: `Signed ${time} ${signature}` }, timeoutMs);
   if (!response.ok) throw Object.assign(new Error((await response.json()).message), { status: response.status });
+  const run = decodeURIComponent(response.headers.get("Evoring-Run") ?? "");
+  if (run && shownRun && run !== shownRun && !/^(overview|keys)/.test(path)) throw new Error("the run has been rescored");
   clockOffsetS = (Date.parse(response.headers.get("Date")) + 500 - Date.now()) / 1000 || 0;
   return response;
 }
