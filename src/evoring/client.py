@@ -511,7 +511,7 @@ class _Description(msgspec.Struct):
     problem: str
     identity: dict[str, str]
     subject: _Subject
-    is_noisy: bool | None = None  # 0.6.0 does not say
+    is_noisy: bool | None = None  # None: the peer does not say
 
 
 class _Refusal(msgspec.Struct):
