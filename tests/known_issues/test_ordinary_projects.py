@@ -15,6 +15,11 @@ from tests.optimize.fixtures.unseen_files import shell
 __all__ = ["home"]
 
 
+def demand_no_hold(name, found):
+    assert found == 1 or is_held_for(name, found), found
+    demand(found == 1, found)
+
+
 @known(
     "a search of the project during every repeat passes for the script's read of a scratch file that it only mentions"
 )
@@ -24,7 +29,9 @@ async def test_a_search_of_the_project_fails_no_evaluation(home):
     with a_pool(home, outputs=("out/",)) as pool:
         for _ in range(3):
             assert await outcome(pool, "shell('sh sim.sh fine')") == 1
-        demand((found := await with_a_user(pool, home, "shell('sh sim.sh coarse')", "grep -r 1 .")) == 1, found)
+        found = await with_a_user(pool, home, "shell('sh sim.sh coarse')", "grep -r 1 .")
+        assert found == 1 or str(found).startswith("it read mesh as an earlier evaluation had left it"), found
+        demand(found == 1, found)
 
 
 @known("after a search during the first evaluation the programs are taken to read code, and no repeat can undo that")
@@ -33,7 +40,7 @@ async def test_code_can_be_edited_after_a_search_of_the_project(home):
     with a_pool(home, outputs=("out/",)) as pool:
         assert await with_a_user(pool, home, "shell('cat a')", "grep -r 1 .") == 1
         found = await with_a_user(pool, home, "shell('cat a')", "wc made.py; echo '# note' >> made.py")
-        demand(found == 1, found)
+        demand_no_hold("made.py", found)
 
 
 @known("a reader that never pauses cannot be told from one of the problem's programs")
@@ -43,7 +50,7 @@ async def test_an_edited_file_that_only_another_program_keeps_reading_holds_noth
         code = "shell('echo 1')"
         assert await outcome(pool, code) == 1
         put(home / "a", "2")
-        demand((found := await with_a_user(pool, home, code, "cat a")) == 1, found)
+        demand_no_hold("a", await with_a_user(pool, home, code, "cat a"))
 
 
 @known("a removal by a program cannot be told from one by the user")
@@ -51,7 +58,7 @@ async def test_an_edited_file_that_only_another_program_keeps_reading_holds_noth
 async def test_a_program_may_clear_leftovers_beside_its_data(home):
     put(home / "data/1.csv", "1"), put(home / "data/old.csv", "2")
     with a_pool(home) as pool:
-        demand((found := await outcome(pool, "shell('find data -name old* -delete; cat data/*')")) == 1, found)
+        demand_no_hold("data/old.csv", await outcome(pool, "shell('find data -name old* -delete; cat data/*')"))
 
 
 @known("the repeat finds the file, so it never writes it again")
@@ -60,7 +67,7 @@ async def test_a_program_may_write_once_a_missed_file_that_its_command_does_not_
     code = "not os.path.exists('good') and {} and shell('cp a $(echo go)od'), 1"
     with a_pool(home) as pool:
         assert await outcome(pool, code.format(False)) == 1
-        demand((found := await outcome(pool, code.format(True))) == 1, found)
+        demand_no_hold("good", await outcome(pool, code.format(True)))
 
 
 @known("git reads every file whose time has changed, as a program that computes a score might")
@@ -71,8 +78,7 @@ async def test_an_unrelated_file_may_be_edited_while_the_problem_asks_git_for_it
     with a_pool(home, outputs=("out/",)) as pool:
         code = "shell('git describe --always --dirty'), 1"
         found = await with_a_user(pool, home, code, "test -e ../edited || { touch ../edited; printf tan > plot.cfg; }")
-        assert found == 1 or is_held_for("plot.cfg", found), found
-        demand(found == 1, found)
+        demand_no_hold("plot.cfg", found)
 
 
 @known("the user's use of a file cannot be told from that of another evaluation's program")
@@ -105,4 +111,6 @@ async def test_a_second_report_that_the_user_reads_stops_no_noisy_run_with_nativ
     with a_machine(await a_noisy_run(tmp_path, CASES, "import numpy"), tmp_path) as evaluate:
         assert await evaluate() == 1
         put(tmp_path / "cases" / "report_2.txt", (tmp_path / "cases" / "report_1.txt").read_text())
-        demand((found := await evaluate()) == 1, found)
+        found = await evaluate()
+        assert found == 1 or "It differs in cases/*.txt" in str(found), found
+        demand(found == 1, found)
