@@ -15,6 +15,7 @@ BREACHES = {
     "never-done-after-recover": {"P5": "could finish from"},
     "record-behind-a-worse-one": {"P5": "could finish from"},
     "beaten-elites": {"elites": "in a calm ring with an incomplete list"},
+    "far-zone": {"progress": "peers with sound links evaluated at"},
     "checked-noisy-voter": {"remedies": "advised `recover`, though a majority could have voted"},
 }
 

@@ -23,6 +23,7 @@ from evoring.proving.check.tables import measure_table, verdict_table
 from evoring.proving.drill.variant import Variant
 from evoring.proving.elastic import generate_elastic
 from evoring.proving.generate import LAB_CHURN, generate
+from evoring.proving.poor_links import with_poor_links
 from evoring.proving.scenario import Scenario, as_toml, load, shipped_names
 from evoring.proving.sim.campaign import Summary, run_all
 from evoring.proving.sim.timeline import MessageLog, timeline
@@ -149,7 +150,7 @@ def simulate(
 def _random(seeds: range, peers: str, churn: float | None, elastic: bool, zones: bool) -> Iterable[Scenario]:
     make, sizes = (generate_elastic, _sizes(peers or "4-24")) if elastic else (generate, _sizes(peers or "1-40"))
     runs = (with_read_errors(with_repeats(with_traits(make(seed, *sizes, churn or LAB_CHURN)))) for seed in seeds)
-    return map(with_zones, runs) if zones else runs
+    return map(with_poor_links, map(with_zones, runs) if zones else runs)
 
 
 def _sizes(text: str) -> tuple[int, int]:

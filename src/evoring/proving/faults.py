@@ -160,12 +160,16 @@ class BadNetwork(Lasting, frozen=True, kw_only=True, tag="bad_network"):
     """Conditions on what the victims send."""
 
     victims: Victims = "everyone"
+    across: bool = False  # instead on the links between the victims and the rest, each way, as between two zones
     loss: Share = 0.0
     duplicate: Share = 0.0
     reorder: Share = 0.0  # this share is held back by up to `reorder_s`, so that others pass
     reorder_s: Span = 0.05
     delay_s: Time = 0.0
     jitter_s: Time = 0.0
+
+    def harms(self, is_from_a_victim: bool, is_for_a_victim: bool) -> bool:
+        return is_from_a_victim != is_for_a_victim if self.across else is_from_a_victim
 
 
 class Partition(Lasting, frozen=True, kw_only=True, tag="partition"):

@@ -24,13 +24,14 @@ from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_toml
 from evoring.model.search import ProblemSettings, Search, Section
-from evoring.proving.faults import Choice, Fault, PeerCount, Preempt, Share, Span, Time
+from evoring.proving.faults import Choice, Fault, PeerCount, PeerId, Preempt, Share, Span, Time
 from evoring.proving.history import Targets
 from evoring.proving.workload import Shape
 
 SHIPPED = resources.files("evoring.proving") / "scenarios"
 
 Width = Annotated[int, Meta(ge=1, le=256)]
+Bandwidth = Annotated[float, Meta(gt=0, le=1e6)]
 Mix = Annotated[tuple[tuple[Annotated[int, Meta(ge=1)], Width], ...], Meta(min_length=1)]
 
 
@@ -121,18 +122,35 @@ def _shuffled(places: int, seed: int) -> list[int]:
     return Random(seed).sample(range(places), places)
 
 
+class Link(Section, frozen=True):
+    """Of one place, if it differs from the rest."""
+
+    peer: PeerId
+    up_mb_s: Bandwidth
+    down_mb_s: Bandwidth
+
+
 class Machines(Section, frozen=True):
     """The hardware when nothing is wrong. A drill has real hardware, and on one machine reads only the sites' delay."""
 
     latency_s: Time = 0.0005  # one way
     jitter_s: Time = 0.0005
     site_round_trip_s: Time = 0.0  # added to a round trip between two sites, half each way
-    bandwidth_mb_s: Annotated[float, Meta(gt=0, le=1e6)] = 100.0
+    bandwidth_mb_s: Bandwidth = 100.0
+    links: tuple[Link, ...] = ()
+    tcp_window: bool = False  # CUBIC's. Without it, streams take long and lossy links about as well as with BBR
     sync_s: Time = 0.004
     launch_s: Time = 0.5  # from the launch of a process until the peer in it runs
     cores: PeerCount = 0  # that all the peers share; launches then burn `launch_s`. 0: work costs no CPU time
     burnt: bool = False  # evaluations use those cores too
     backups: Literal["snapshots", "files"] = "snapshots"  # a peer can tell that files were copied back
+
+    def link_of(self, peer: int) -> Link | None:
+        return next((each for each in self.links if each.peer == peer), None)
+
+    @property
+    def least_mb_s(self) -> float:
+        return min([self.bandwidth_mb_s, *(min(each.up_mb_s, each.down_mb_s) for each in self.links)])
 
 
 class Load(Section, frozen=True):
@@ -190,6 +208,8 @@ class Scenario(Section, frozen=True):
             raise ValueError("only the workload logs objectives and niches, so a real problem can have neither")
         if self.search.problem.steps:
             raise ValueError("the checker knows only the relative grid, so a scenario can have no problem.steps")
+        if (last := max((each.peer for each in self.machines.links), default=0)) >= self.ring.places:
+            raise ValueError(f"machines.links names peer {last}; the ring has 0 to {self.ring.places - 1}")
         for number, fault in enumerate(self.faults, 1):
             where = f"fault {number} ({fault.kind})"
             if fault.at_s + (fault.repeat - 1) * fault.every_s >= self.duration_s:

@@ -10,6 +10,7 @@ from evoring.proving.check.epochs import version_in
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.overload import lasting_overload
 from evoring.proving.check.quorum import can_read, can_vote, has_earned, is_sure
+from evoring.proving.check.sound_peers import idle_beside_poor_links
 from evoring.proving.check.targets import missed_targets
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -23,7 +24,7 @@ def check_progress(facts: Facts) -> Verdict:
     audit = facts.mark("audit")
     breaches = [*failed_processes(facts), *_needless_replacement(facts), *_needless_rebuilds(facts)]
     breaches += [*_needless_refusals(facts), *_ousted_by_a_full_disk(facts), *lasting_overload(facts)]
-    breaches += [*_slow_checks(facts), *missed_targets(facts)]
+    breaches += [*_slow_checks(facts), *missed_targets(facts), *idle_beside_poor_links(facts)]
     if audit < inf:
         breaches += [*_one_token(facts, audit), *_left_behind(facts, audit)]
         if can_vote(facts, audit):

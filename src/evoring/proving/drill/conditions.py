@@ -67,11 +67,17 @@ class Plight:
         self.unreachable = {other for senders, receivers in cuts if peer in senders for other in receivers}
         self.unheard = {other for senders, receivers in cuts if peer in receivers for other in senders}
         own = [each.fault for each in board.conditions if peer in each.victims]
-        self.bad_networks = [fault for fault in own if isinstance(fault, BadNetwork)]
+        self._peer = peer
+        self._bad_networks = [
+            (each.fault, each.victims) for each in board.conditions if isinstance(each.fault, BadNetwork)
+        ]
         self.disk_faults = [fault for fault in own if isinstance(fault, DiskFault)]
         self.disk_stalled = any(isinstance(fault, StalledDisk) for fault in own)
         self.sync_s = max((fault.sync_s for fault in own if isinstance(fault, SlowDisk)), default=0.0)
         self.clock_error_s = sum(fault.by_s for fault in own if isinstance(fault, ClockJump))
+
+    def on_the_way_to(self, other: int | None) -> list[BadNetwork]:
+        return [bad for bad, victims in self._bad_networks if bad.harms(self._peer in victims, other in victims)]
 
 
 class Watcher:
@@ -121,7 +127,7 @@ class FaultyNetwork:
         if plight.peer_at(address) in plight.unreachable:
             return True
         delays_s = [plight.site_delay_s * (plight.peer_at(address) in plight.far)]  # one for each copy that arrives
-        for fault in plight.bad_networks:
+        for fault in plight.on_the_way_to(plight.peer_at(address)):
             delays_s = [so_far_s + more_s for so_far_s in delays_s for more_s in self._fates(fault)]
         for delay_s in filter(None, delays_s):
             asyncio.get_running_loop().call_later(delay_s, self._release, address, payload)

@@ -61,6 +61,8 @@ class Variant:
             raise InvalidInput(f"--lighter is a factor of at least 1, not {self.lighter}")
         _set(document["workload"], weights_bytes=scenario.workload.weights_bytes // self.lighter)
         _set(document["machines"], bandwidth_mb_s=scenario.machines.bandwidth_mb_s / self.lighter)
+        for link in document["machines"]["links"]:
+            _set(link, up_mb_s=link["up_mb_s"] / self.lighter, down_mb_s=link["down_mb_s"] / self.lighter)
         if not 0 < self.evaluators_share <= 1:
             raise InvalidInput(f"--evaluators-share is above 0 and at most 1, not {self.evaluators_share:g}")
         mix = scenario.ring.evaluators

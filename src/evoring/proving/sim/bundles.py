@@ -21,6 +21,7 @@ from evoring.proving.sim.disk import Health, Medium
 from evoring.proving.sim.files import File
 from evoring.proving.sim.network import Socket
 from evoring.proving.sim.stage import Stage
+from evoring.proving.sim.tcp import Connection
 
 DISK_BYTES_PER_S = 400e6
 CHUNK_S = 0.04  # of a link's time
@@ -87,12 +88,17 @@ class Bundles(ports.Bundles):
         await asyncio.sleep(4 * network.latency_s(me.peer, source.peer))
         if name in self._files and self._files[name].is_damaged and not self.has(name):  # a fetch checks what is here
             del self._files[name]
-        file, chunk_bytes = self._files.get(name, File(0)), int(CHUNK_S * 1e6 * network.machines.bandwidth_mb_s)
+        bytes_per_s = min(network.bytes_per_s(source.peer, up=True), network.bytes_per_s(me.peer, up=False))
+        file, chunk_bytes = self._files.get(name, File(0)), int(CHUNK_S * bytes_per_s)
+        connection = Connection(network.random)
         while file.size < bundle.size:
             if source.refuses or (source.open and not source.serves(name)):
                 return False
             size_bytes = min(chunk_bytes, bundle.size - file.size)
-            wait_s = source.carry(me, size_bytes)
+            if network.machines.tcp_window:
+                size_bytes = min(size_bytes, connection.window_bytes)
+            if wait_s := source.carry(me, size_bytes):
+                wait_s = max(wait_s, source.waits_for_the_window_s(connection, me, size_bytes))
             await asyncio.sleep(wait_s or LOOK_S)
             if wait_s:
                 self._writing.add(name)
