@@ -401,7 +401,7 @@ def _obstacles_to_membership(node: Node) -> Iterator[views.Obstacle]:
 def _remedy_for_leavers(node: Node) -> str:
     staying = node.ctx.config.staying
     able = staying & node.ctx.members.up - node.progress.failing_disks()
-    if len(able) >= node.register.copies or able == staying:
+    if (len(able) >= node.register.copies and node.ctx.members.are_apart([*able], [*staying])) or able == staying:
         return "Wait. They exit by themselves."
     return (
         f"Too few can take their copies, since peers {list(staying - able)} are down or have failing disks. "

@@ -94,7 +94,8 @@ class Repair(Keeper[Span, Version]):
     def short_segments(self) -> Iterator[Span]:
         for span in self._archive.segments:
             willing = set(self._others(span)) - self._unable(span)
-            if sum(self._confirmation(span, peer) is not None for peer in willing) + 1 < self._register.copies:
+            having = [self._ctx.me, *(peer for peer in willing if self._confirmation(span, peer))]
+            if len(having) < self._register.copies or self._ctx.members.placement.lack_a_machine(having):
                 yield span
 
     def entries_at_risk(self) -> int:
@@ -312,7 +313,7 @@ class Repair(Keeper[Span, Version]):
 
     def _is_spare(self, span: Span, holders: list[int]) -> bool:
         members, me, copies = self._ctx.members, self._ctx.me, self._register.copies
-        if len(holders) != copies or (copies > 1 and not members.span_two_zones(holders, [*holders, me])):
+        if len(holders) != copies or (copies > 1 and not members.are_apart(holders, [*holders, me])):
             return False
         usual = members.usual_holders(position := members.config.spans[span], copies)
         stand_ins = (peer for peer in holders if peer not in usual)

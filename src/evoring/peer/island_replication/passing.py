@@ -6,9 +6,9 @@ from collections.abc import Callable, Collection, Sequence
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import Manifest, Session
 from evoring.peer.island_replication.messages import AskHeirs, Whole
-from evoring.peer.island_replication.precedence import SAFE_COPIES, are_apart, urgent_holders
+from evoring.peer.island_replication.precedence import SAFE_COPIES, urgent_holders
 from evoring.peer.membership.holders import Rule
-from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.replication.keeper import Keeper
 from evoring.peer.replication.offers import ASK_S, Offers
 
@@ -68,12 +68,12 @@ class PassedOn(Keeper[Copy, None]):
         is_its_maker = members.is_alive(owner) and members.incarnation_of(owner) == version.incarnation
         return is_its_maker and members.stays(owner) and owner not in members.failing_disks
 
-    def _is_handed_over(self, key: Copy, enough: int) -> bool:
+    def _is_handed_over(self, key: Copy, enough: int, heirs: PeerSet) -> bool:
         members, others = self._ctx.members, self._others(key)
         current = [peer for peer in others if self._is_current(key, peer)]
         owner = [key[0]] * self._is_with_its_owner(key)
         willing = {*owner, *others} - self._unable(key)
-        return len(current) >= enough and are_apart(members, [*owner, *current], willing)
+        return len(current) >= enough and members.may_leave_to([*owner, *current], willing, self._rule(key), heirs)
 
     def _others(self, key: Copy) -> list[int]:
         """A leaver also counts on the earlier holders that stay, so that no change of members undoes its work."""
@@ -102,5 +102,5 @@ class PassedOn(Keeper[Copy, None]):
         if self._ctx.members.stays(self._ctx.me) or peer in having or peer in self._urgent(key):
             return True
         asked = set(self._others(key)).intersection([*having, *self._urgent(key)]) - self._unable(key)
-        is_short = not self._is_handed_over(key, SAFE_COPIES - self._is_with_its_owner(key))
+        is_short = not self._is_handed_over(key, SAFE_COPIES - self._is_with_its_owner(key), NOBODY)
         return is_short and not self._follows_its_owner(key) and all(self._is_current(key, each) for each in asked)

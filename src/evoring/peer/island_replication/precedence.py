@@ -5,7 +5,7 @@ goes once it has. Further copies wait for those, and are left to the peers that 
 """
 
 import asyncio
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from evoring.peer.membership.members import Members
 from evoring.peer.waiting import now
@@ -16,22 +16,15 @@ CLAIM_S = 3.0  # within which the copy begins
 LONGEST_WAIT_S = 30.0  # for one copy, whose sender may be what is slow
 
 
-def are_apart(members: Members, having: Collection[int], willing: Collection[int]) -> bool:
-    """Whether no zone or machine has all the copies, unless it has all the willing peers too."""
-    lack_a_machine = members.placement.lack_a_machine
-    could_be_on_two = lack_a_machine(having) and not lack_a_machine({*having, *willing})
-    return members.span_two_zones(having, willing) and not could_be_on_two
-
-
 def urgent_holders(members: Members, having: Iterable[int], holders: list[int]) -> list[int]:
     """Those of a state's holders that a leaver supplies first."""
     had = [peer for peer in having if members.is_alive(peer) and members.stays(peer)]
     urgent: list[int] = []
     for peer in () if members.stays(members.me) else holders:
         safe = [*had, *urgent]
-        if len(safe) >= SAFE_COPIES and are_apart(members, safe, holders):
+        if len(safe) >= SAFE_COPIES and members.are_apart(safe, holders):
             break
-        if peer not in safe and (not safe or are_apart(members, [*safe, peer], holders)):
+        if peer not in safe and (not safe or members.are_apart([*safe, peer], holders)):
             urgent.append(peer)
     return urgent
 

@@ -25,6 +25,7 @@ Holders whose offers time out on a full link are waited for once none of their c
 
 While the link to the other zones is congested, it begins none if those lack results that are 1 s old (P9).
 While its own link has a queue and no copy is current, it begins none either, and keeps lists of leaders off that link.
+A copy on its own machine counts for none of this while it has a holder on another.
 """
 
 import asyncio
@@ -43,7 +44,7 @@ from evoring.peer.island_replication.admission import Admission
 from evoring.peer.island_replication.heirs import Heirs
 from evoring.peer.island_replication.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
 from evoring.peer.island_replication.messages import AskHeirs, Delta, Holding, Whole, Withdraw
-from evoring.peer.island_replication.precedence import SAFE_COPIES, are_apart, urgent_holders
+from evoring.peer.island_replication.precedence import SAFE_COPIES, urgent_holders
 from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
@@ -136,7 +137,7 @@ class Replicator:
         self._changed_at = now()
         self._migrant_at = -math.inf  # when it last took in a large one
         self._uncopied_since = math.inf  # no holder has the results from then on
-        self._confined_since = math.inf  # likewise in another zone, where it has holders there
+        self._confined_since = math.inf  # likewise outside its zone or machine, where it has holders there
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, _Confirmed] = {}
@@ -180,7 +181,7 @@ class Replicator:
 
     @property
     def under_replicated_s(self) -> float:
-        """The age of the oldest result that the loss of this disk, or of this zone, would take."""
+        """The age of the oldest result that the loss of this disk, machine or zone would take."""
         return max(0.0, now() - self._confined_since) if self._ctx.members.size > 1 else 0.0
 
     def copied_until(self) -> float:
@@ -190,7 +191,7 @@ class Replicator:
         return min((time for peer, time in times.items() if self._is_healthy(peer)), default=now())
 
     def is_a_copied_best(self, record: Record) -> bool:
-        """Whether it would outlast this disk and any one holder, or this zone."""
+        """Whether it would outlast this disk and any one holder, or this machine or zone."""
         members, heads = self._ctx.members, {peer: each.manifest.head for peer, each in self._confirmed.items()}
         having = [
             peer
@@ -198,6 +199,7 @@ class Replicator:
             if record.ref in head.lineage_bests and record.bundle not in head.lacking and members.is_alive(peer)
         ]
         is_apart = any(map(self._ctx.is_remote, having)) or len(self._ctx.config.zones) <= 1
+        is_apart = is_apart and members.are_apart([members.me, *having], self._holders_tried())
         return len(having) >= min(SAFE_COPIES, members.size - 1) and is_apart
 
     def room(self, admitted: int) -> float:
@@ -270,23 +272,33 @@ class Replicator:
         health = self._ctx.health
         if health.queue_s < health.prompt_s + QUEUED_S or health.has_a_bad_network:
             return False
-        if any(now() - each.taken_at < CURRENT_S for each in self._confirmed.values()):
+        if any(now() - each.taken_at < CURRENT_S for each in self._copies_beyond_the_link().values()):
             return False
         return any(now() - taken.time > DELTA_S for taken, _ in self._sending.values()) and self._has_a_sound_holder()
 
     def _has_a_sound_holder(self) -> bool:
-        if self._tried is None:
-            return False
-        members, holders = self._ctx.members, self._tried.snapshot.manifest.head.stamp.holders
+        members, holders = self._ctx.members, filter(self._is_beyond_the_link, self._holders_tried())
         sound = (p for p in holders if p not in members.failing_disks and self._ailing.get(p) != Stored.SLOW)
         return any(members.is_alive(peer) and not self._ctx.health.is_mute(peer) for peer in sound)
 
     def _is_outrunning_every_copy(self) -> bool:
         """On a full link offers time out, and then no holder counts as healthy, though nothing is wrong with them."""
-        health, copies = self._ctx.health, self._confirmed.values()
-        if not health.has_a_full_link or any(now() - each.taken_at < LAGGING_S for each in copies):
+        if not (health := self._ctx.health).has_a_full_link:
             return False
-        return not all(map(health.is_mute, self._confirmed))
+        copies = self._copies_beyond_the_link()
+        is_any_current = any(now() - each.taken_at < LAGGING_S for each in copies.values())
+        return not is_any_current and not all(map(health.is_mute, copies))
+
+    def _copies_beyond_the_link(self) -> dict[int, _Confirmed]:
+        return {peer: each for peer, each in self._confirmed.items() if self._is_beyond_the_link(peer)}
+
+    def _is_beyond_the_link(self, holder: int) -> bool:
+        """A sibling passes for that only while there is no other holder."""
+        is_sibling = self._ctx.members.is_sibling
+        return not is_sibling(holder) or all(map(is_sibling, self._holders_tried()))
+
+    def _holders_tried(self) -> tuple[int, ...]:
+        return self._tried.snapshot.manifest.head.stamp.holders if self._tried else ()
 
     def _is_outrunning_the_other_zones(self) -> bool:
         """It goes by age, since the speed of a shared link is known only once too much has been made."""
@@ -297,8 +309,7 @@ class Replicator:
         return all(self._lacks_news(each) and each.taken_at < since for each in remote)
 
     def _awaits_another_zone(self) -> bool:
-        holders = self._tried.snapshot.manifest.head.stamp.holders if self._tried else ()
-        return any(self._ctx.is_remote(peer) and self._is_healthy(peer) for peer in holders)
+        return any(self._ctx.is_remote(peer) and self._is_healthy(peer) for peer in self._holders_tried())
 
     async def until(self, condition: Callable[[], bool]) -> None:
         """For a condition that a save makes true."""
@@ -355,7 +366,8 @@ class Replicator:
         ]
         members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
         willing = [peer for peer in self._placed() if peer not in self._refusing]
-        return len(holders) >= min(SAFE_COPIES, len(heirs)) and are_apart(members, holders, willing)
+        rule = members.islands_rule(members.me)
+        return len(holders) >= min(SAFE_COPIES, len(heirs)) and members.may_leave_to(holders, willing, rule, heirs)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         """Serves the version that this holder is being offered, but no members that have died long since.
@@ -381,16 +393,14 @@ class Replicator:
         return self.committed if is_outdated and holder not in self._redirected else offered.snapshot
 
     def priority_of(self, holder: int) -> Priority:
-        """The first copy of a change, be it only a migrant, goes to the healthy remote holder that lacks the least."""
+        """The first copy of a change, be it only a migrant, goes to the healthy holder apart that lacks the least."""
         taken_at = {peer: each.taken_at for peer, each in self._confirmed.items()}
-        is_crossing = self._awaits_another_zone()  # a copy in this zone then does not count as the first
-        counted = (time for peer, time in taken_at.items() if self._ctx.is_remote(peer) or not is_crossing)
+        farthest = max(map(self._how_far, filter(self._is_healthy, self._holders_tried())), default=0)
+        counted = (time for peer, time in taken_at.items() if self._how_far(peer) >= farthest)
         newest = max(counted, default=float("-inf"))
         uncopied = (peer for peer, (taken, _) in self._sending.items() if taken.time > newest)
         healthy = filter(self._is_healthy, uncopied)
-        first = max(
-            healthy, key=lambda peer: (self._ctx.is_remote(peer), taken_at.get(peer, float("-inf"))), default=None
-        )
+        first = max(healthy, key=lambda peer: (self._how_far(peer), taken_at.get(peer, float("-inf"))), default=None)
         if (kept := self._kept_first()) is not None:
             first = kept
         elif holder == first:
@@ -398,6 +408,10 @@ class Replicator:
         if holder == first:
             return Priority.LATE_FIRST_COPY if taken_at and now() - newest > FIRST_COPY_S else Priority.FIRST_COPY
         return Priority.LATE_COPIES if now() - taken_at.get(holder, now()) > OUTDATED_S else Priority.FURTHER_COPIES
+
+    def _how_far(self, holder: int) -> int:
+        """How many of this peer's machine and zone its copy outlasts. Only the farthest count as a first copy."""
+        return self._ctx.is_remote(holder) + (not self._ctx.members.is_sibling(holder))
 
     def _need(self) -> Priority:
         """A first copy is late though its batch set out in good time. One that is still to come outranks leaders."""
@@ -409,7 +423,7 @@ class Replicator:
         """On a congested link one holder gets every first copy, since another would need the same results again."""
         first = self._first
         is_slow = self._uplink.crossing.is_congested or self.under_replicated_s > FIRST_COPY_S
-        is_kept = first in self._confirmed and is_slow and self._ctx.is_remote(first)
+        is_kept = first in self._confirmed and is_slow and self._ctx.members.is_apart(first)
         return first if is_kept and self._is_healthy(first) else None
 
     async def run(self) -> None:
@@ -506,12 +520,12 @@ class Replicator:
         if any(each.batches == self._batches or now() - each.taken_at < LAGGING_S for each in staying):
             return []
         leavers = (peer for peer, each in copies.items() if not members.stays(peer) and each.manifest.head.bundles)
-        return sorted(leavers, key=lambda peer: (self._ctx.is_remote(peer), peer))[-1:]
+        return sorted(leavers, key=lambda peer: (self._how_far(peer), peer))[-1:]
 
     def _unresponsive(self) -> set[int]:
-        """The holders in other zones that are no longer waited for, so that another there must stand in (P9)."""
+        """The holders apart that are no longer waited for, so that another outside must stand in (P2, P9)."""
         ailing = (peer for peer in self._ailing if peer not in self._confirmed or self._is_lagging(peer))
-        return set(filter(self._ctx.is_remote, ailing))
+        return set(filter(self._ctx.members.is_apart, ailing))
 
     def _take(self, holders: list[int]) -> _Taken:
         self._admission.note_version(snapshot := self._take_snapshot(tuple(holders)))
@@ -649,10 +663,11 @@ class Replicator:
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
-            self._admission.is_proven |= taken.batches > 0
             lacks_since = math.inf if taken.batches == self._batches else taken.time
-            self._uncopied_since = max(self._uncopied_since, lacks_since)
-            if self._ctx.is_remote(holder) or not any(map(self._ctx.is_remote, snapshot.manifest.head.stamp.holders)):
+            if self._is_beyond_the_link(holder):
+                self._admission.is_proven |= taken.batches > 0
+                self._uncopied_since = max(self._uncopied_since, lacks_since)
+            if self._how_far(holder) >= max(map(self._how_far, snapshot.manifest.head.stamp.holders), default=0):
                 self._confined_since = max(self._confined_since, lacks_since)
             if self._last_room[1] <= 0 and now() - began > DELTA_S:
                 self.hurry.set()  # it has missed its turn

@@ -24,7 +24,7 @@ from evoring.model.search import StopRules
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.place import NOWHERE, Place
-from evoring.peer.membership.placement import Placement
+from evoring.peer.membership.placement import LEAST_MACHINES, Placement
 from evoring.peer.membership.totals import FormerTotals
 
 KEYS = 1 << 64
@@ -39,7 +39,6 @@ FIELDS_ALWAYS_HASHED = 16
 WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours when a peer leaves
 EVER_WIDEST_SHARES = 3.0  # joins make the shares smaller, and must not set that off
 EVEN_SHARES = 1.5
-LEAST_MACHINES = 3  # with fewer, one has half of the votes however they are shared
 
 Span = tuple[int, int]  # a segment's first key, and the next segment's
 Version = tuple[int, int]  # an epoch, and a digest of its config

@@ -1,8 +1,9 @@
 """Which live peers hold a set: its usual holders (`placement`), and stand-ins for those that are down or unable.
 
 A stand-in is one of the next peers clockwise. If the others would leave the set in one zone, rack or host, it is the
-next peer outside, unless so few are left there that they would be swamped. A slow peer (`slowness`) is replaced
-like one that is down, but comes last of all as a stand-in, so that it still serves where no other can.
+next peer outside, unless so few are left there that they would be swamped. That excuse holds for a machine only where
+P1 has it: for entries, which have a budget on each disk. A slow peer (`slowness`) is replaced like one that is down,
+but comes last of all as a stand-in, so that it still serves where no other can.
 """
 
 import itertools
@@ -10,7 +11,7 @@ from collections import Counter
 from collections.abc import Collection, Container, Iterator, Sequence
 from typing import NamedTuple
 
-from evoring.peer.membership.placement import FAIR_SHARES, ISLAND_COPIES, Level, Placement
+from evoring.peer.membership.placement import FAIR_SHARES, ISLAND_COPIES, LEAST_MACHINES, Level, Placement
 
 FALLBACKS = 6
 LOOK_AHEAD = 3  # peers, of which the one that shares least with the other holders stands in
@@ -134,17 +135,23 @@ class Holders:
         return [rule.owner] if rule.owner is not None and rule.owner in self._live else []
 
     def _confining(self, rule: Rule, peers: Collection[int]) -> Iterator[tuple[Level, int]]:
-        """The domains that have all these peers, although the set's row leaves them and there is room outside."""
+        """The domains that have all these peers, although the set should leave them and there is room outside."""
         for depth, level in enumerate(self._placement.levels):
             if len(domains := {level.domains[peer] for peer in peers if peer in level.domains}) != 1:
                 return
             (domain,) = domains
-            row = (*self._owner(rule), *self.usual(rule)[: max(rule.copies, 2)])
-            if any(level.domains[peer] != domain for peer in row) and self._has_room_outside(rule, depth, domain):
+            if self._should_leave(rule, level, domain) and self._has_room_outside(rule, depth, domain):
                 yield level, domain
 
+    def _should_leave(self, rule: Rule, level: Level, domain: int) -> bool:
+        placement = self._placement
+        if rule.by_capacity and level is placement.levels[-1] and len(placement.peers_by_machine) >= LEAST_MACHINES:
+            return True
+        row = (*self._owner(rule), *self.usual(rule)[: max(rule.copies, 2)])
+        return any(level.domains[peer] != domain for peer in row)
+
     def _has_room_outside(self, rule: Rule, depth: int, domain: int) -> bool:
-        """Where P1 promises entries a second machine, any live peer there will do."""
+        """Any live peer on a second machine will do, but for entries only where P1 promises them one."""
         level = self._placement.levels[depth]
         if depth not in self._sizes:
             self._sizes[depth] = Counter(each for peer, each in level.domains.items() if peer in self._live)
@@ -153,8 +160,7 @@ class Holders:
             return False
         if live <= outside * level.ceiling(self._placement.copies):
             return True
-        is_for_entries = rule == Rule(rule.position, rule.copies)
-        return is_for_entries and level is self._placement.levels[-1] and self._placement.needs_a_second(domain)
+        return level is self._placement.levels[-1] and (rule.by_capacity or self._placement.needs_a_second(domain))
 
 
 def with_fallbacks(peers: Iterator[int], count: int, refusing: Container[int]) -> list[int]:

@@ -302,6 +302,29 @@ class Members:
         """See `Holders.elsewhere`."""
         return list(self._holders.elsewhere(rule, willing, asked))
 
+    def are_apart(self, having: Collection[int], able: Collection[int]) -> bool:
+        """Whether no zone and no machine has all these copies, unless it has all the peers that are able to hold one."""
+        share_a_machine = self.placement.share_a_machine
+        could_be_on_two = share_a_machine(having) and not share_a_machine({*having, *able})
+        return self.span_two_zones(having, able) and not could_be_on_two
+
+    def may_leave_to(self, having: Collection[int], willing: Collection[int], rule: Rule, heirs: PeerSet) -> bool:
+        """Whether the copies are apart without this peer's. The last one outside a domain also waits for the absent."""
+        awaited = [peer for peer in self._holders.usual(rule)[: rule.copies] if peer in heirs]
+        return self.are_apart(having, [*willing, *(() if self.are_apart(having, [*having, self.me]) else awaited)])
+
+    def is_apart(self, peer: int) -> bool:
+        """Whether its copy outlasts the domain that this peer shares with others: the zone, and else the machine."""
+        config, placement = self.config, self.placement
+        if len(config.zones) > 1:
+            return config.zone_of(peer) != config.zone_of(self.me)
+        return placement.peers_by_machine[placement.machines.get(self.me)] > 1 and not self.is_sibling(peer)
+
+    def is_sibling(self, peer: int) -> bool:
+        """Whether it shares this peer's machine, in a ring that has others. What it is sent crosses no link."""
+        machines = self.placement.machines
+        return peer != self.me and peer in machines and machines[peer] == machines.get(self.me)
+
     def span_two_zones(self, holders: Iterable[int], willing: Iterable[int]) -> bool:
         """Whether the holders do, or the peers that are willing to hold the set do not either (P9)."""
         zone_of = self.config.zone_of

@@ -13,7 +13,7 @@ import bisect
 import functools
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Sequence
 from typing import NamedTuple
 
@@ -25,6 +25,7 @@ MOST_SHARES_FOR_A_HOST = 3  # and for a rack; a peer stays one set short of it
 ALWAYS_ROOM_FOR = 6  # sets: enough for a fifth of the peers to hold the second of 2 copies
 ISLAND_COPIES = 3  # beside the owner's
 LEAST_COLUMNS = 3  # claims have so many replicas, however few copies the archive has
+LEAST_MACHINES = 3  # of a ring that outlasts any one. With fewer, one has half of the votes however they are shared
 NEARBY = 4  # places, among which a set that spans two domains looks for a third
 FARTHER = 2  # more places in a ring without zones, since a nearer peer of a third machine is often full
 SLACK = 1.5  # a limit that is only just enough would make each join shift the holders of a long arc
@@ -69,6 +70,7 @@ class Placement:
         self.capacities = {id: place.capacity for id, _, place in ring}
         self._widths = [width for _, width, _ in ring]
         self.levels = _levels(ring)
+        self.machines = self.levels[-1].domains if self.levels else {}  # of each member; empty if there is only one
 
     @functools.cached_property
     def entries(self) -> list[Row]:
@@ -104,15 +106,21 @@ class Placement:
     def stays(self, position: int) -> bool:
         return self._widths[position] > 0
 
+    @functools.cached_property
+    def peers_by_machine(self) -> Counter[int | None]:
+        return Counter(self.machines.values())
+
+    def share_a_machine(self, peers: Collection[int]) -> bool:
+        """Whether they are several, and all on one machine of a ring that has others."""
+        used = set(map(self.machines.get, peers))
+        return len(peers) > len(used) == 1 and None not in used
+
     def lack_a_machine(self, holders: Collection[int]) -> bool:
         """Whether they share a machine, though that runs few enough of the peers for P1 to promise a second."""
-        hosts = self.levels[-1].domains if self.levels else {}
-        used = set(map(hosts.get, holders))
-        return bool(hosts) and len(holders) > len(used) == 1 and self.needs_a_second(used.pop())
+        return self.share_a_machine(holders) and self.needs_a_second(self.machines[next(iter(holders))])
 
-    def needs_a_second(self, host: int | None) -> bool:
-        hosts = self.levels[-1].domains
-        outside = [hosts.get(id) != host for at, id in enumerate(self.ids) if self.stays(at)]
+    def needs_a_second(self, host: int) -> bool:
+        outside = [self.machines[id] != host for at, id in enumerate(self.ids) if self.stays(at)]
         return self.copies > 1 and 0 < len(outside) <= sum(outside) * (5 if self.copies == 2 else 6)
 
     def shared(self, peer: int, others: Collection[int]) -> int:

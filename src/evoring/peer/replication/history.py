@@ -151,7 +151,8 @@ class HistoryCopies(Keeper[str, int]):
         if (listed := self._listed_to_leave) is None or (listed[0] != self._rows() and listed[1] <= until):
             return False
         enough = 1 if now() > until else min(COPIES, len(heirs))
-        return all(self._is_handed_over(name, enough) or self._is_given_up(name) for name in reversed(self._sizes))
+        left = (name for name in reversed(self._sizes) if not self._is_handed_over(name, enough, heirs))
+        return all(map(self._is_given_up, left))
 
     def _sets(self) -> Collection[str]:
         return self._sizes
@@ -262,9 +263,10 @@ class HistoryCopies(Keeper[str, int]):
         self._doubted.discard(name)
         is_holder = members.me in self.holders(name)
         current = [peer for peer in holders if self._is_current(name, peer) and peer not in members.failing_disks]
-        if len(current) + is_holder >= min(COPIES, len(members.config.staying)):
+        having, willing = [*current, *[members.me] * is_holder], set(holders) - self._unable(name)
+        if len(having) >= min(COPIES, len(members.config.staying)) and members.are_apart(having, willing):
             self._placed[name] = _Placed(self._sizes[name], current)
-            is_spare = not is_holder and members.span_two_zones(current, [*current, members.me])
+            is_spare = not is_holder and members.are_apart(current, [*current, members.me])
             if members.stays(members.me) and is_spare and name not in self._dropping:
                 self._dropping.add(name)
                 self._ctx.spawn(self._drop(name, self._placed[name]))

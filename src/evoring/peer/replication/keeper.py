@@ -69,7 +69,7 @@ class Keeper(Generic[Key, Version]):
 
     def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
         """Whether every set, as it is now, is confirmed on enough other peers, or on all the heirs."""
-        return all(self._is_handed_over(key, self._enough(key, heirs)) for key in self._sets())
+        return all(self._is_handed_over(key, self._enough(key, heirs), heirs) for key in self._sets())
 
     async def run(self) -> None:
         while True:
@@ -114,11 +114,13 @@ class Keeper(Generic[Key, Version]):
     def _current_copies(self, key: Key) -> int:
         return sum(self._is_current(key, peer) for peer in self._others(key))
 
-    def _is_handed_over(self, key: Key, enough: int) -> bool:
-        others = self._others(key)
+    def _is_handed_over(self, key: Key, enough: int, heirs: PeerSet) -> bool:
+        others, rule = self._others(key), self._rule(key)
         current = [peer for peer in others if self._is_current(key, peer)]
         willing = set(others) - self._unable(key)
-        return len(current) >= enough and (enough == 1 or self._ctx.members.span_two_zones(current, willing))
+        if len(current) < enough or rule is None:
+            return False
+        return enough == 1 or self._ctx.members.may_leave_to(current, willing, rule, heirs)
 
     def _enough(self, key: Key, heirs: PeerSet) -> int:
         rule = self._rule(key)

@@ -186,7 +186,7 @@ class Scheduler:
     def note_batch(self, receiver: int, size_bytes: int, took_s: float, priority: Priority) -> None:
         """Takes the time from sending a batch until its receiver reported it. A small batch says little of the link."""
         is_telling = self._ctx.is_remote(receiver) or not self.crossing.is_congested  # of the narrowest link
-        if priority in OF_ISLANDS and is_telling:
+        if priority in OF_ISLANDS and is_telling and not self._ctx.members.is_sibling(receiver):
             self._measure(size_bytes, took_s, HALF_LIFE_BYTES)
         path = self._paths[receiver] = self._path_to(receiver)
         path.measured_at = now()
@@ -226,7 +226,8 @@ class Scheduler:
     def _note_arrival(self, report: Borrow | Return) -> None:
         loan = self._loans.get(report.number)
         more_bytes = max(0, report.arrived_bytes - loan.arrived_bytes) if loan else 0
-        self._measure(more_bytes, LEASE_S * bool(self._loans))
+        if not (loan and self._ctx.members.is_sibling(loan.receiver)):
+            self._measure(more_bytes, LEASE_S * bool(self._loans))
         self.lent_bytes += more_bytes
         self._ctx.rpc.sent_bytes["repair"] += more_bytes
 

@@ -355,7 +355,8 @@ class Rpc:
                 if row.is_slow:
                     self._health.note_slow_answer(row.peer)
                 else:
-                    self._health.note_answer(row.peer, now() - envelope.sent_ms / 1000, _is_large(envelope.call))
+                    has_queued = _is_large(envelope.call) and not self._members.is_sibling(row.peer)
+                    self._health.note_answer(row.peer, now() - envelope.sent_ms / 1000, has_queued)
             if call is not None and envelope.body == _REFUSAL:
                 self._note_refusal(envelope.call)
             elif call is not None:
