@@ -19,7 +19,7 @@ from evoring.cli.words import named
 from evoring.evaluate.checks.hashing import require_hashes
 from evoring.host.resources import allowed_cores
 from evoring.host.zone import zone_label
-from evoring.launch import resume, succession
+from evoring.launch import intact, resume, succession
 from evoring.launch.addresses import address as spell_address
 from evoring.launch.addresses import check_ports
 from evoring.launch.folder import PeerName, RingFolder
@@ -41,7 +41,6 @@ from evoring.web.link import Endpoint
 T = TypeVar("T")
 
 RETRY_S = 2.0
-MACHINE_CHARACTERS = 64
 
 Port = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=60000))]
 
@@ -143,15 +142,21 @@ def keep_running(
         _install(run_file, folder, given.old)
         succession.advance(folder, warn, waits=False)
         run = run if (present := folder.load_run()).run_id == run.run_id else present
-        if not has_ids:
-            first = str(share[0]) if share else _pick(folder, spell_address(address.last, given.port), held)
-            check_ports(*ports, len(share := with_siblings(folder, first, wanted)))
+        if has_ids:
+            share = intact.names_of(folder, share)
+        elif share:
+            share = with_siblings(folder, str(share[0]), wanted)
+        else:
+            share = with_siblings(folder, _pick(folder, spell_address(address.last, given.port), held), wanted)
+            share = intact.passed_over(folder, share) or share
+        check_ports(*ports, len(share))
         held.enter_context(folder.claim(share))
         each, odd = (given.evaluators or most // wanted, 0) if has_ids else divmod(total, len(share))
-        options = _for_the_peers(exiting, given.host or address.last, zone)
+        options = *exiting.passed_on(), *(("--zone", zone) if zone else ())
         rest = (*given.join, *equip(folder)), each or 1, exiting.exit_when_finished, exiting.grace_s, patience_s
         where = folder, run.run_id, share, address.last, *ports
-        plan = Plan(*where, *rest, options, address=address, odd_evaluators=odd if each else 0)
+        twins, odd = intact.twins_of(folder, share), odd if each else 0
+        plan = Plan(*where, *rest, options, address=address, odd_evaluators=odd, twins=twins, is_launched=True)
         _announce(run, plan, allowed_cores())
         return run, plan
 
@@ -163,10 +168,6 @@ def keep_running(
             patience_s = math.inf  # a machine that has yet to follow turns the new peers away
             continue
         return None
-
-
-def _for_the_peers(exiting: Exiting, host: str, zone: str) -> tuple[str, ...]:
-    return *exiting.passed_on(), "--machine", host[:MACHINE_CHARACTERS], *(("--zone", zone) if zone else ())
 
 
 def _peers_run(run_file: Path) -> Run:
@@ -197,7 +198,7 @@ def _announce(run: Run, plan: Plan, cores: int) -> None:
     warn_of_edits(run)
     share, address = plan.peers, plan.host
     ids = [peer for peer in share if isinstance(peer, int)]
-    names = spell_ids(ids) or ", ".join(map(str, share))
+    names = spell_ids(ids) if len(ids) == len(share) else ", ".join(map(str, share))
     who = f"Peers {names} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
     say(f"{who} with {plan.evaluators * run.problem.threads} of this machine's {cores} allowed cores.")
     if len(share) > cores:

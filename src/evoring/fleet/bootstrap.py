@@ -27,20 +27,31 @@ class Receiver:
         self._wanted: dict[str, list[int]] = {}  # each with its size, its time of writing and its mode
         self._agent: subprocess.Popen[str] | None = None
 
-    def enter(self, folder: str, project: str, create: bool, unlisted: list[str]) -> dict[str, Any] | None:
+    def find(self, fleet: str) -> dict[str, Any]:
+        """The fleet's folder, and those in it that this machine has used, the latest first. Homes may be shared.
+
+        A login may end in any folder, so a relative path counts from the home, unless the fleet is only there.
+        """
+        paths = [os.path.join(top, os.path.expanduser(fleet)) for top in (os.path.expanduser("~"), os.getcwd())]
+        fleet = next(filter(os.path.isdir, paths), paths[0])
+        marks = [each for each in glob.glob(f"{glob.escape(fleet)}/*/machine") if _text(each) == _machine()]
+        own = [os.path.basename(os.path.dirname(each)) for each in sorted(marks, key=os.path.getmtime, reverse=True)]
+        return {"fleet": fleet, "machine": _machine(), "own": own}
+
+    def enter(self, folder: str, own: list[str], project: str, create: bool) -> dict[str, Any] | None:
         """None if the folder is not there. The lock lasts as long as this process.
 
-        A host that is listed by a new name or address keeps its folder. Homes may be shared, so that must be its own.
+        A host that is listed by a new name or address keeps its folder, even if another host has had that name.
         """
         os.umask(0o077)
-        fleet = os.path.dirname(folder := os.path.expanduser(folder))
-        machine = f"{os.uname().nodename} {_text('/etc/machine-id')}"
-        former = [name for name in unlisted if _text(f"{fleet}/{name}/machine") == machine]
-        if former and not os.path.isdir(folder):
-            os.symlink(former[0], folder)
+        fleet, name = os.path.split(folder)
+        if own and name not in own:
+            if not os.path.lexists(folder):
+                os.symlink(os.path.basename(os.path.realpath(f"{fleet}/{own[0]}")), folder)
+            folder = f"{fleet}/{own[0]}"
         if not (os.path.isdir(folder) or create):
             return None
-        former = [name for name in former if os.path.samefile(f"{fleet}/{name}", folder)]
+        former = [name for name in own if os.path.samefile(f"{fleet}/{name}", folder)]
         os.makedirs(folder, exist_ok=True)
         os.chdir(folder)
         try:
@@ -48,7 +59,7 @@ class Receiver:
         except BlockingIOError:
             raise OSError("another `up`, `down` or `update` is at work there") from None
         with suppress(OSError), open("machine", "w") as file:  # a full disk must not keep `down` out
-            file.write(machine)
+            file.write(_machine())
         address = os.environ["SSH_CONNECTION"].split()[2]
         return {"address": address, "has_project": os.path.isdir(project), "former": former}
 
@@ -94,6 +105,10 @@ class Receiver:
             if MARK in line:
                 return json.loads(line.partition(MARK)[2])
         sys.exit(1)  # it has said why
+
+
+def _machine() -> str:
+    return f"{os.uname().nodename} {_text('/etc/machine-id')}"
 
 
 def _text(path: str) -> str:

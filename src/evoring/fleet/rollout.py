@@ -64,17 +64,24 @@ class Rollout:
     def connect(self, hosts: Sequence[Host], create: bool) -> None:
         """Without `create`, it passes over the hosts that have no folder."""
 
-        unlisted = sorted({each.folder for each in self._fleet.hosts} - {each.folder for each in hosts})
-        given = {"project": self._run.problem.directory, "create": create, "unlisted": unlisted}
+        unlisted = [each for each in self._fleet.hosts if each.folder not in {host.folder for host in hosts}]
+        given = {"project": self._run.problem.directory, "create": create}
 
         def enter(session: Session) -> None:
-            folder = f"{self._fleet.remote_dir}/{self._fleet.name}/{session.host.folder}"
-            if found := session.call("enter", None, folder=folder, **given):
+            """Clones have one identity, so a folder that one of them has under its present name is no other's."""
+            mine = seen[session]
+            clones = (each for each in seen if each is not session and seen[each]["machine"] == mine["machine"])
+            taken = {each.host.folder for each in clones if each.host.folder in seen[each]["own"]}
+            own, folder = [each for each in mine["own"] if each not in taken], f"{mine['fleet']}/{session.host.folder}"
+            if found := session.call("enter", None, folder=folder, own=own, **given):
                 session.address, session.has_project = found["address"], found["has_project"]
-                self.renamed += [each for each in self._fleet.hosts if each.folder in found["former"]]
+                self.renamed += [each for each in unlisted if each.folder in found["former"]]
+            else:
+                self._tell(f"{session.host.name}: has no folder of this run in {mine['fleet']}")
 
         self._opened.extend(Session(self._fleet, host, needs_our_python=create) for host in hosts)
         self.sessions = list(self._opened)
+        seen = self._each(lambda each: each.call("find", fleet=f"{self._fleet.remote_dir}/{self._fleet.name}"))
         self._each(enter)
         self.sessions = [each for each in self.sessions if each.address]
 

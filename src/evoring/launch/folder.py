@@ -142,14 +142,14 @@ class RingFolder:
 
     def all_data(self) -> list[Path]:
         """Of every peer that has been started here, a member or not."""
-        return list(filter(Path.exists, map(self.data, self._names())))
+        return list(filter(Path.exists, map(self.data, self.names())))
 
     def siblings(self, first: str) -> list[str]:
         """Those that have been started here, and have not left."""
-        names = (str(each) for each in self._names() if str(each).startswith(f"{first}-"))
+        names = (str(each) for each in self.names() if str(each).startswith(f"{first}-"))
         return [name for name in names if not ((where := self.whereabouts(name)) and where.left)]
 
-    def _names(self) -> list[PeerName]:
+    def names(self) -> list[PeerName]:
         with suppress(FileNotFoundError, NotADirectoryError):
             matches = map(re.compile(rf"peer-{_NAME}(\.[0-9]+)?").fullmatch, os.listdir(self.path))
             names = {_name(match[1]) for match in matches if match}
@@ -239,6 +239,12 @@ class RingFolder:
                 file.close()
                 raise InvalidInput(f"cannot lock files in {self.path}: {error.strerror}") from None
         return file
+
+    def is_claimed(self, peer: PeerName) -> bool:
+        """By another launcher of this machine. Ask before claiming any, since closing the file ends all its locks."""
+        with suppress(Conflict), self.claim([peer]):
+            return False
+        return True
 
     def pick(self, silent: Container[PeerName] = ()) -> tuple[str, BinaryIO]:
         """A name for a peer that has no id, which is this launcher's until the returned file is closed.

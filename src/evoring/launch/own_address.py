@@ -10,6 +10,7 @@ from evoring.launch.addresses import PEERS_ASKED, own_address, port_of
 from evoring.model.errors import EvoringError
 
 AWAY_S = 10.0  # a link that flaps is no move
+NAME_CHARACTERS = 64
 
 
 class OwnAddress:
@@ -19,6 +20,11 @@ class OwnAddress:
         found = given or _towards(peers()) or socket.gethostname()
         self.last = self._first = own_address(found, option, peers())
         self._seen_at = time.monotonic()
+
+    def name(self) -> str:
+        """Of this machine in the ring. A former address is none, since another machine may get it."""
+        name = self._given or self.last
+        return (self.last if self.last != self._first and _is_an_address(name) else name)[:NAME_CHARACTERS]
 
     def now(self, asks_by_name: bool = True) -> str:
         """The last one, while no other can be found. A name is always looked up once its address has gone."""

@@ -4,13 +4,14 @@ The peers do not depend on it. If it is killed they carry on, and the next launc
 ones that still run and starts the rest.
 """
 
+import re
 import resource
 import signal
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from threading import Event, Thread
 from typing import BinaryIO
 
@@ -23,6 +24,7 @@ from evoring.launch.slot import Slot
 from evoring.launch.takeover import await_vacancy
 from evoring.launch.unsaved import unsaved
 from evoring.model.errors import EvoringError, Unsure
+from evoring.peer.replication.hand_over import HANDED_OVER
 
 EXIT_REFUSED = 2
 EXIT_LEFT = 4
@@ -57,6 +59,8 @@ class Plan:
     gathers: bool = False  # the launcher gathers other machines' results at the finish
     address: OwnAddress | None = None  # gives `host` anew, since it may change
     odd_evaluators: int = 0  # so many of the first peers have one more
+    twins: Mapping[PeerName, PeerName] = field(default_factory=dict)  # each with the peer whose id it has had
+    is_launched: bool = False  # by `launch` or `join`, which name the machine and have options of their own
 
 
 class Supervisor:
@@ -72,6 +76,7 @@ class Supervisor:
         for at, peer in enumerate(plan.peers):
             ports = (plan.port and plan.port + at, plan.http_port and plan.http_port + at)
             self._slots.append(Slot(plan.folder, peer, ports, plan.patience_s))
+        self._slots += [Slot(plan.folder, twin, (0, 0), plan.patience_s) for twin in plan.twins]
 
     def http_addresses(self) -> dict[PeerName, str]:
         return {slot.peer: slot.where.http for slot in self._slots if slot.where and not slot.ended}
@@ -92,6 +97,7 @@ class Supervisor:
             else "it was down, or ran out of time"
             for slot in self._slots
             if not (slot.ended or (slot.child.returncode == 0 if slot.child else slot.output.saw("ring_ends")))
+            and slot.peer not in self._plan.twins
             and (id := id_in(slot.data)) is not None
         }
 
@@ -178,9 +184,16 @@ class Supervisor:
             if all(slot.ended or slot.peer in self.refusals for slot in slots):
                 return
             self._follow_the_address(slots)
-            self._start([slot for slot in slots if slot.is_due()])
+            self._start([slot for slot in slots if slot.is_due() and not self._awaits_its_twin(slot)])
             if self._leaving.wait(TICK_S):
                 return
+
+    def _awaits_its_twin(self, slot: Slot) -> bool:
+        """Of two processes with one id, the later hands over only if the earlier is up."""
+        if slot.peer not in self._plan.twins:
+            return False
+        first = self._slots[self._plan.peers.index(self._plan.twins[slot.peer])]
+        return not (first.output.saw("restart") if first.child else first.ended or first.pid())
 
     def _relay(self, slot: Slot) -> None:
         turns = slot.output.turns
@@ -194,6 +207,11 @@ class Supervisor:
         if slot.runs_in_a_copy():
             slot.ended = True
             self._on_refusal(slot, gone_on(slot.data))
+            return
+        is_a_twin = slot.peer in (*self._plan.twins, *self._plan.twins.values())
+        if code == EXIT_REPLACED and is_a_twin and slot.output.last_words().endswith(HANDED_OVER):
+            slot.note_leaving()
+            self._report(f"{slot.data} was a second folder of one member, and has handed over its work")
             return
         if code in (EXIT_REFUSED, EXIT_REPLACED):
             slot.ended = code == EXIT_REPLACED  # starting it again could oust the newer process in turn
@@ -214,6 +232,8 @@ class Supervisor:
             self._report(f"peer {slot.peer} {how}{log}; starting it again in {slot.pause():g} s")
 
     def _on_refusal(self, slot: Slot, message: str) -> None:
+        if self._plan.is_launched:
+            message = re.sub(r"\(--(listen|http)\)", "(--host, --port and --http-port)", message)
         if message != slot.refusals.message:
             with suppress(OSError):
                 self._say(f"peer {slot.peer} {'stays down' if slot.ended else 'will be tried again'}: {message}")
@@ -269,7 +289,7 @@ class Supervisor:
 
     def _spawn(self, slot: Slot, lock: BinaryIO, last_seen: dict[PeerName, str]) -> None:
         assert slot.where
-        plan, at = self._plan, self._slots.index(slot)
+        plan, at = self._plan, self._plan.peers.index(self._plan.twins.get(slot.peer, slot.peer))
         options: tuple[str, ...] = (
             "--evaluators",
             str(plan.evaluators + (at < plan.odd_evaluators)),
@@ -279,6 +299,7 @@ class Supervisor:
             str(EXIT_LEFT),
             *plan.options,
         )
+        options += ("--machine", plan.address.name()) if plan.address and plan.is_launched else ()
         options += ("--local",) if plan.is_local else ()
         options += ("--gathered", str(plan.folder.gathered_mark.absolute())) if plan.gathers else ()
         options += ("--resting", str(plan.folder.resting.absolute())) if plan.gathers and not plan.is_local else ()

@@ -12,6 +12,7 @@ from evoring.peer.membership.config import Phase
 from evoring.peer.node import Node
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports, Replaced
 from evoring.peer.replication.courier import Courier
+from evoring.peer.replication.hand_over import HANDED_OVER
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.storage.store import Unreadable
@@ -85,7 +86,7 @@ class Peer:
         self._ports.evaluator.withdraw()
         node.is_replaced, node.evolving = True, False
         if not (left := await courier.hand_over(self._shut_down)):
-            return "This one has handed over its saved work."
+            return HANDED_OVER
         return (
             f"This one could not hand over {', or '.join(left)}. Keep its folder, which may have the only copy: a peer "
             "that is started on it, while the ring and the other process are up, hands over the rest and exits."

@@ -38,7 +38,10 @@ MIXED_SCORES = views.Obstacle(
     [],
     "Let any import end first. Then end the peers, and fork this run with `evoring fork --rescore`.",
 )
-RESTART = "Repeat `evoring up` if that started them, or start their ids on any machine with `evoring launch --ids`."
+RESTART = (
+    "Launch them as before, or repeat `evoring up` if that started them. "
+    "If their disks are gone, start their ids on any machine with `evoring launch --ids`."
+)
 LET_IN = (
     "That needs a majority. If most members are gone for good, run `evoring recover` at one that is left, "
     "or here if none is."

@@ -303,7 +303,7 @@ class Members:
         return list(self._holders.elsewhere(rule, willing, asked))
 
     def are_apart(self, having: Collection[int], able: Collection[int]) -> bool:
-        """Whether no zone and no machine has all these copies, unless it has all the peers that are able to hold one."""
+        """Whether no zone and no machine has all these copies, unless it has all the able peers too."""
         share_a_machine = self.placement.share_a_machine
         could_be_on_two = share_a_machine(having) and not share_a_machine({*having, *able})
         return self.span_two_zones(having, able) and not could_be_on_two

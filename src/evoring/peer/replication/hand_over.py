@@ -15,6 +15,7 @@ ENTRIES = "some archive entries"
 INDEX = "its list of the leaders"
 KNOWN_IDS = "its list of evaluated structures"
 HISTORY = "its history"
+HANDED_OVER = "This one has handed over its saved work."  # the last words of a process that another has replaced
 
 
 class Holdings(Protocol):
