@@ -51,6 +51,21 @@ def test_a_local_ring_and_its_joiners_go_over_also_one_that_was_away(launch, tmp
     assert len(leaders) == 25 and all(each["fitness"] <= -100 for each in leaders)
 
 
+def test_the_first_invitation_gets_only_the_latest_snapshot_after_a_rescoring(launch, tmp_path, held):
+    search, ring = write_search(project := tmp_path / "project"), ("--dir", tmp_path / "first")
+    (project / "customers.txt").write_text("MARKED")
+    (invitation := tmp_path / "sent/invitation.toml").parent.mkdir()
+    listen = f"127.0.0.1:{ports_in_a_row(2, held)}"
+    first = launch("run", search, "--peers", 1, "--listen", listen, "--invitation", invitation, dir=ring[1])
+    until(invitation.exists, "the invitation")
+    first.await_evaluations(0, 3)
+    (project / "customers.txt").unlink()
+    lower_the_fitness(project)
+    evoring("update", "--rescore", *ring)
+    launch("join", invitation, *HERE, dir=tmp_path / "joiner").await_evaluations("m0", 1)
+    assert list((tmp_path / "joiner").rglob("hill.py")) and not list((tmp_path / "joiner").rglob("customers.txt"))
+
+
 def test_launchers_that_share_a_folder_go_over_and_resume_with_the_old_run_file(launch, tmp_path):
     search, ring = write_search(project := tmp_path / "project"), ("--dir", tmp_path / "ring")
     evoring("init", search, "--out", run_file := project / "run.toml")

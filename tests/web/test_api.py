@@ -2,12 +2,15 @@ import inspect
 import json
 import logging
 import random
+import textwrap
 from urllib.parse import urlsplit
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.client import dashboard_link
 from evoring.model.errors import Conflict, EvaluationFailed, InvalidInput, Unsure
+from evoring.model.history import FAILURES
 from evoring.peer.api import PeerApi
 from evoring.proving.check.answers import SERVER_BUG
 from evoring.web.access import viewing_key
@@ -43,6 +46,18 @@ def test_the_link_opens_the_page_and_its_key_only_reads(served):
     assert [served.ask(method, path, headers=viewer)[0] for method, path in WRITES] == [403] * len(WRITES)
     assert not served.api.calls
     assert served.ask("GET", "/v1/best", headers=viewer)[0] == 200
+
+
+def test_the_viewing_key_reads_no_output_of_failed_evaluations(served):
+    served.api.fail("it broke")
+    quoted = textwrap.indent("MARKED one\n\nMARKED two\rMARKED three", "> ")
+    served.api.failed[0] = replace(served.api.failed[0], traceback=f"Its last output:\n{quoted}\nTraceback\n")
+    served.api.changes["state"] = "finished"
+    viewer = {"Authorization": f"Bearer {viewing_key(served.run.api_token)}"}
+    for path in ("/v1/failures", "/v1/overview?wait_s=1&leaders=1"):
+        assert str(served.ask("GET", path)[1]).count("MARKED") == 3
+        assert "Traceback" in (seen := str(served.ask("GET", path, headers=viewer)[1])) and "MARKED" not in seen
+    assert served.ask("GET", f"/v1/peers/1/history?file=1-0{FAILURES}", headers=viewer)[0] == 403
 
 
 def test_every_request_on_a_connection_needs_the_token(served):

@@ -19,6 +19,7 @@ from evoring.client import Client
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.packages import require_packages
+from evoring.launch import succession
 from evoring.launch.fetching import fetch_project, require_what_is_not_sent
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import JOINING
@@ -31,6 +32,7 @@ from evoring.launch.invitation import (
     note_members,
     write_invitation,
 )
+from evoring.launch.supervisor import Rescored
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import is_run_file, load_run
 from evoring.model.search import Contacts, Run
@@ -92,9 +94,13 @@ def join(
         if staged:  # there may be no ring yet
             folder.note_contacts(known)
             return start_following()
-        require_what_is_not_sent(run)
         has_run = folder.all_data() or (run.rescorings and folder.origin.exists())  # it may be the first to go over
-        live = _survey(run, known.http, 0.0 if has_run else USUAL_WAIT_S)
+        if not ((live := _survey(run, known.http, 0.0)).http or has_run):
+            require_what_is_not_sent(run)  # before the wait
+            live = _survey(run, known.http, USUAL_WAIT_S)
+        if run.operator and not has_run and succession.catch_up(run, live.http[: succession.ASKED], live.http):
+            raise Rescored
+        require_what_is_not_sent(run)
         if not (live.http or has_run):
             raise Unsure(
                 f"no member of this run answers at {some_of(list(known.http))}. See that the search is running, and "

@@ -186,6 +186,8 @@ def _retrying(prepare: Callable[[ExitStack], T], held: ExitStack, patience_s: fl
                 prepared = prepare(attempt)
                 held.push(attempt.pop_all())
                 return prepared
+        except Rescored:
+            raise
         except (EvoringError, OSError) as error:
             if time.monotonic() >= deadline:
                 raise (Unsure if isinstance(error, Unsure) else EvoringError)(str(error)) from None

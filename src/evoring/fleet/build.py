@@ -4,6 +4,8 @@ Hosts may reach no package index, and this evoring may be in none. So they get c
 """
 
 import importlib.util
+import itertools
+import json
 import os
 import re
 import sys
@@ -12,12 +14,19 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
+from urllib.parse import unquote, urlsplit
+
+from msgspec.structs import replace
 
 from evoring.evaluate.project.contents import digest
+from evoring.evaluate.project.outgoing import how_to_send, in_words
 from evoring.evaluate.project.packages import imports_of
-from evoring.evaluate.project.privacy import may_be_data
-from evoring.evaluate.project.selection import Withheld
-from evoring.model.search import Run
+from evoring.evaluate.project.plan import ADDED
+from evoring.evaluate.project.snapshot import input_files
+from evoring.evaluate.project.withholding import staying_now
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Run, stays_inside
+from evoring.system.terminal import warn
 
 ABI = str(sysconfig.get_config_var("SOABI"))
 SITE = f"lib/python{sys.version_info.major}.{sys.version_info.minor}/site-packages"
@@ -31,15 +40,36 @@ _EXTRA = re.compile(r"""extra *== *["']([^"']+)""")
 def files_for(run: Run) -> Files:
     """By their paths in a virtual environment. A module that is installed as editable comes from where it lies."""
     wanted = ["evoring", *run.reference.requirements.values()]
-    files = {name: path for each in _with_requirements(wanted) for name, path in _installed(each)}
+    files, listed = Files(), set[str]()
+    for each in _with_requirements(wanted):
+        installed = dict(_installed(each))
+        listed |= {name.split("/")[3].partition(".")[0] for name in installed if name.startswith(SITE)}
+        files |= _without_what_stays(run, each, installed)
     own = {Path(name.removesuffix("/__init__.py")).stem for name in run.project.files if name.endswith(".py")}
     imported = imports_of(run) if run.problem.has_project else ()
     modules = {*run.reference.packages, *run.reference.requirements, *imported} - own
-    listed = {name.split("/")[3].partition(".")[0] for name in files if name.startswith(SITE)}
     files = {name: path for name, path in files.items() if not name.startswith(f"{SITE}/evoring/")}
-    for module in sorted({"evoring", *modules - listed}):
-        files.update(_of_module(module, Withheld(run.problem)))
+    files.update(_of_module("evoring"))
+    for module in sorted(modules - listed - {"evoring"}):
+        files |= _sendable(run, dict(_of_module(module)))
     return {name: path for name, path in files.items() if path.is_file()}
+
+
+def inputs_for(run: Run) -> Files:
+    """Those that lie inside the project; any other must be on each host already.
+
+    Raises InvalidInput if one must stay here, since no peer runs without all of them.
+    """
+    problem, files = run.problem, Files()
+    for name in filter(stays_inside, map(os.path.normpath, filter(None, (*problem.inputs, problem.seed_from)))):
+        if not name.startswith("~") and os.path.exists(top := problem.path_of(name)):
+            files |= {name + each.removeprefix(top): Path(each) for each in input_files(problem, name)}
+    if reasons := staying_now(replace(run, problem=replace(problem, inputs=())), files).values():
+        raise InvalidInput(
+            f"the inputs hold {in_words(reasons)}, which no other machine gets. Move that out of them, and give a new "
+            f"--dir, or `update --rescore` if the search has begun.{how_to_send(reasons)}"
+        )
+    return files
 
 
 def name_of(files: Files) -> str:
@@ -70,30 +100,54 @@ def _installed(distribution: metadata.Distribution) -> Iterator[tuple[str, Path]
             yield name, Path(str(distribution.locate_file(file)))
 
 
-def _of_module(module: str, withheld: Withheld) -> Iterator[tuple[str, Path]]:
-    """A package's folder may hold more than code, so what is hidden, ignored or more private than it stays here."""
+def _without_what_stays(run: Run, distribution: metadata.Distribution, files: Files) -> Files:
+    """`pip install .` copies the project's files, which so lose their places and their modes."""
+    source = json.loads(distribution.read_text("direct_url.json") or "{}").get("url", "")
+    folder, home = Path(unquote(urlsplit(source).path)).resolve(), Path(run.problem.path_of(".")).resolve()
+    if not (run.project.left_out and source and (folder.is_relative_to(home) or home.is_relative_to(folder))):
+        return files
+    left_out, sent = _endings(run.project.left_out), _endings(run.project.files)
+
+    def stays(name: str) -> bool:
+        above = itertools.accumulate(name.split("/"), os.path.join)
+        return "__pycache__/" in name or (name not in sent and not left_out.isdisjoint(above))
+
+    return {name: path for name, path in files.items() if not stays(name.removeprefix(f"{SITE}/"))}
+
+
+def _endings(names: Iterable[str]) -> set[str]:
+    return {name.split("/", skipped)[-1] for name in names for skipped in range(name.count("/") + 1)}
+
+
+def _of_module(module: str) -> Iterator[tuple[str, Path]]:
     try:
         spec = importlib.util.find_spec(module)
     except (ImportError, ValueError):
         return
     if spec and spec.submodule_search_locations:
         for top in map(Path, spec.submodule_search_locations):
-            readers = max((_readers(each) for each in top.glob("*.py")), default=0)
             for path in filter(Path.is_file, top.rglob("*")):
                 name = f"{module}/{path.relative_to(top)}"
-                is_private = module != "evoring" and (
-                    readers & ~_readers(path)
-                    or not may_be_data(name)
-                    or withheld.pattern_for_added(f"./{name}", str(path))
-                )
                 is_other_bytecode = "/__pycache__/" in name and not name.endswith(
                     f".{sys.implementation.cache_tag}.pyc"
                 )
-                if not ("/." in name or is_private or is_other_bytecode):
+                if not ("/." in name or is_other_bytecode):
                     yield f"{SITE}/{name}", path
     elif spec and spec.has_location and spec.origin:
         yield f"{SITE}/{Path(spec.origin).name}", Path(spec.origin)
 
 
-def _readers(path: Path) -> int:
-    return path.stat().st_mode & 0o044
+def _sendable(run: Run, files: Files) -> Files:
+    """Of one of the user's own packages. Bytecode may be that of a module which stays."""
+    named = {
+        f"{ADDED}modules/{name.removeprefix(f'{SITE}/')}": name
+        for name, path in files.items()
+        if "/__pycache__/" not in name and path.is_file()
+    }
+    paths = {name: files[each] for name, each in named.items()}
+    home = Path(run.problem.path_of(".")) if run.problem.has_project else Path(os.devnull)
+    modules = (path for name, path in paths.items() if name.endswith(".py") and name.count("/") > 1)
+    reasons = staying_now(run, paths, [str(each) for each in modules if not each.is_relative_to(home)])
+    if reasons:
+        warn(f"the hosts are not sent {in_words(reasons.values())}.{how_to_send(reasons.values())}")
+    return {each: files[each] for name, each in named.items() if name not in reasons}

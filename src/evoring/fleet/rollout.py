@@ -30,7 +30,7 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.invitation import for_joiners, merged
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import STORE, write_run
-from evoring.model.search import Contacts, Run, stays_inside
+from evoring.model.search import Contacts, Run
 from evoring.model.tickets import Tickets
 from evoring.results.fork.folders import remembered
 
@@ -218,12 +218,7 @@ class Rollout:
 
     @functools.cached_property
     def _inputs(self) -> Parcel:
-        """Those that lie inside the project. Any other must be on each host already."""
-        problem, files = self._run.problem, build.Files()
-        for name in filter(stays_inside, map(os.path.normpath, filter(None, (*problem.inputs, problem.seed_from)))):
-            if not name.startswith("~") and os.path.exists(top := problem.path_of(name)):
-                files |= {name + each.removeprefix(top): Path(each) for each in snapshot.input_files(problem, name)}
-        return Parcel("project", files)
+        return Parcel("project", build.inputs_for(self._run))
 
     @functools.cached_property
     def _backup(self) -> Parcel:

@@ -116,7 +116,9 @@ class Output:
         with suppress(OSError):
             if self._log.stat().st_size > LOG_BYTES:
                 with suppress(OSError):  # a full disk needs the cut all the more
-                    shutil.copyfile(self._log, self._log.with_suffix(".log.1"))
+                    (older := self._log.with_suffix(".log.1")).touch(0o600)
+                    shutil.copymode(self._log, older)
+                    shutil.copyfile(self._log, older)
                 self._trimmed = _tail(self._log, self._log_start)
                 os.truncate(self._log, 0)
                 self._log_start = 0

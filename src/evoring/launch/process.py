@@ -42,7 +42,10 @@ def spawn(
     SIGINT and SIGTERM wait until `run_peer` handles them, since Python may end in any way if they come earlier.
     """
     log.parent.mkdir(parents=True, exist_ok=True)
+    log.touch(0o600)
     with log.open("ab") as output, ExitStack() as held:
+        with suppress(PermissionError):  # another user has made it
+            log.chmod(0o600)  # evaluations may print anything
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
         held.callback(signal.pthread_sigmask, signal.SIG_SETMASK, mask)
         return subprocess.Popen(

@@ -139,19 +139,31 @@ def _ask(run: Run, ours: list[str], known: list[str]) -> None:
         down = [each.http for each in client.ring(member=True).members if not (each.up or each.retired)]
         known = [each for each in down if each] + known * (not all(down))
     others = list({*known} - {*ours})
-    for address in random.sample(others, min(ASKED, len(others))):
-        if (word := fetch_word(run, address, ANSWER_S)) and _is_signed(run, word):
-            new = _successor(run, word)
-            with Client(new, address) as client, suppress(Unsure):
-                others += [each.http for each in client.ring().members if each.up and each.http]
-            fetch_project(replace(new, operator=""), list(dict.fromkeys([address, *others])))
-            _keep(run, word)
-            return
+    catch_up(run, random.sample(others, min(ASKED, len(others))), others)
+
+
+def catch_up(run: Run, asked: Sequence[str], others: Sequence[str] = ()) -> bool:
+    """Whether those members have gone on from this run. Raises Unsure.
+
+    Only the latest snapshot is fetched, since an earlier one may hold what has been taken out since.
+    """
+    new, words, address = run, [], ""
+    while found := next(((word, at) for at in asked if _is_signed(new, word := fetch_word(new, at, ANSWER_S))), None):
+        word, address = found
+        words.append((new, word))
+        new = _successor(new, word)
+    if words:
+        with Client(new, address) as client, suppress(Unsure):
+            others = [*others, *(each.http for each in client.ring().members if each.up and each.http)]
+        fetch_project(new, list(dict.fromkeys([address, *others])))
+    for earlier, word in reversed(words):
+        _keep(earlier, word)
+    return bool(words)
 
 
 def _keep(run: Run, word: bytes) -> Run:
-    """In the launcher's own folder, with the snapshot. Gives the next run."""
-    snapshot.store(new := _successor(run, word), Path(run.folder))
+    """In the launcher's own folder, with the latest snapshot. Gives the latest run."""
+    snapshot.store(updates.latest(new := latest(_successor(run, word))), Path(run.folder))
     write_private(Path(run.folder, STORE, word_name(run.run_id)), word, overwrite=True)
     return new
 

@@ -48,6 +48,7 @@ class Shipment(msgspec.Struct, frozen=True):
     variables: set[str] = set()  # that must have the same value there
     assigned: set[str] = set()  # variables that the calling program has set. So must these, if the function reads them
     imports: list[str] = []  # the packages that its code imports as it runs, perhaps only for some structures
+    template: list[str] = []  # the files that a `Command` holds
 
 
 class Request(msgspec.Struct, frozen=True):

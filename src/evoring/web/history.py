@@ -1,9 +1,12 @@
 """The routes of the history and of failures. Any peer fetches another's files for a client."""
 
 import asyncio
+import itertools
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
 
 from evoring.model import causes, views
 from evoring.model.errors import InvalidInput, NotFound, Unsure
@@ -34,6 +37,13 @@ async def largest_copies(api: "PeerApi", peers: list[int]) -> tuple[dict[str, tu
     return copies, sum(await asyncio.gather(*map(fails, peers)))
 
 
+def _without_output(failure: views.Failure) -> views.Failure:
+    """Output is quoted, line by line."""
+    runs = itertools.groupby(failure.traceback.splitlines(keepends=True), lambda line: line.startswith("> "))
+    parts = ("(`evoring failures` shows it)\n" if is_quoted else "".join(lines) for is_quoted, lines in runs)
+    return replace(failure, traceback="".join(parts))
+
+
 class HistoryReader:
     def __init__(self, api: "PeerApi", budget: Budget) -> None:
         self._api = api
@@ -53,13 +63,14 @@ class HistoryReader:
             raise NotFound(f"peer {peer} does not have {name}")
         return content
 
-    async def failures(self) -> views.Failures:
+    async def failures(self, with_output: bool) -> views.Failures:
         """Clients share a gathering, since each asks every peer."""
         clock = asyncio.get_running_loop().time
         if self._gathering is None or (self._gathering.done() and clock() > self._stale_at):
             self._stale_at = 0.0
             self._gathering = asyncio.create_task(self._gather(clock))
-        return await asyncio.shield(self._gathering)
+        found = await asyncio.shield(self._gathering)
+        return found if with_output else replace(found, causes=list(map(_without_output, found.causes)))
 
     async def _gather(self, clock: Callable[[], float]) -> views.Failures:
         status = await self._api.status(read_best=False, of_a_member=True)

@@ -3,6 +3,7 @@
 import asyncio
 import codecs
 import functools
+import hmac
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -17,6 +18,7 @@ from evoring.model import limits as model_limits
 from evoring.model import views
 from evoring.model.candidate import Structure, parse_id
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.history import FAILURES
 from evoring.model.record import REF_BYTES, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
@@ -92,7 +94,7 @@ class Routes:
             "/v1/status": {"GET": self._status},
             "/v1/overview": {"GET": self._overview},
             "/v1/ring": {"GET": self._ring},
-            "/v1/failures": {"GET": _plain(self._history.failures)},
+            "/v1/failures": {"GET": self._failures},
             "/v1/sample": {"GET": self._sample},
             "/v1/peers/*/history": {"GET": self._history_files},
             "/v1/peers/*/inventory": {"GET": self._holdings},
@@ -146,13 +148,14 @@ class Routes:
         try:
             await self._api.wait_for_finish(wait_s)
             if (status := await self._api.status(read_best=False)).state == "finished":
-                last = await last_look.take(self._api, self.closing, self._reads_of_a_page(leaders) if leaders else {})
+                reads = self._reads_of_a_page(request, leaders) if leaders else {}
+                last = await last_look.take(self._api, self.closing, reads)
                 status = self._api.with_best(status, last.pop("best", None))
             return await send(request, as_json(dashboard.overview(self._run, status, last if leaders else None)))
         finally:
             self._pages_waiting -= leaders > 0
 
-    def _reads_of_a_page(self, leaders: int) -> dict[str, last_look.Read]:
+    def _reads_of_a_page(self, request: web.BaseRequest, leaders: int) -> dict[str, last_look.Read]:
         async def sample() -> msgspec.Raw:
             return msgspec.Raw(await self._sampler.json())
 
@@ -162,11 +165,19 @@ class Routes:
             "top": lambda: api.top(leaders),
             "lineages": lambda: api.lineages(_PAGE_LINEAGES),
             "ring": api.ring,
-            "failures": self._history.failures,
+            "failures": lambda: self._history.failures(self._has_the_token(request)),
             "sample": sample,
             **({"front": api.front} if len(problem.objectives) > 1 else {}),
             **({"niches": api.niches} if problem.niches else {}),
         }
+
+    def _has_the_token(self, request: web.BaseRequest) -> bool:
+        """The viewing key reads nothing that evaluations have printed."""
+        shown = request.headers.get("Authorization", "").partition(" ")[2].strip()
+        return hmac.compare_digest(shown.encode(errors="replace"), self._run.api_token.encode())
+
+    async def _failures(self, request: web.BaseRequest) -> web.StreamResponse:
+        return as_json(await self._history.failures(self._has_the_token(request)))
 
     async def _this_peer(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(msgspec.structs.replace(await self._api.this_peer(), is_watched=self._pages_waiting > 0))
@@ -285,6 +296,8 @@ class Routes:
         peer = _number("a peer's id", _subject(request), 0, model_limits.IDS - 1)
         if (name := request.query.get("file")) is None:
             return as_json(await self._history.names(peer))
+        if name.endswith(FAILURES) and not self._has_the_token(request):
+            raise Refused(403, "that file has what evaluations have printed, so it needs the run's api_token")
         async with self._downloads.of(lambda: self._history.file(peer, name)) as content:
             return await send(request, answer(content, "application/octet-stream"))
 

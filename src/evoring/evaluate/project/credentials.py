@@ -7,20 +7,25 @@ may be code or data, which the snapshot can neither lack nor send, so the user m
 import codecs
 import os
 import re
+import tarfile
 import tomllib
-from collections.abc import Iterable
+import zipfile
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from evoring.evaluate.project.privacy import may_be_data, plain_name
+from evoring.evaluate.project.selection import is_a_login
 from evoring.model.errors import InvalidInput
 from evoring.model.files import FILE_BYTES, STORE, is_search
 from evoring.model.search import Run
 from evoring.web.access import viewing_key
 
 SHORTEST_KEY = 16  # any file may hold a shorter one by chance
+_KEY_FILE_BYTES = 65_536
 _PRIVATE_KEY = re.compile(rb"-----BEGIN [A-Z0-9 ]*PRIVATE KEY(?: BLOCK)?-----")
 _WITH_ITS_BODY = re.compile(_PRIVATE_KEY.pattern + rb"(?:\W|\\[nr]|[\w-]+: [^\n\\]*+){0,200}?[A-Za-z0-9+/]{40}")
 _PEM_FILE = re.compile(rb"\s*(-----BEGIN |Bag Attributes)")
@@ -58,24 +63,62 @@ class Credentials:
     def keep_out(self, name: str, path: Path, stays: bool = False) -> bool:
         """Whether the file is a key. Raises InvalidInput if it has one among other things, unless it `stays` here."""
         content = _content(path)
-        keys = [key for key in self._keys if key in content]
-        if _as_run_file(content) or (name.endswith(".toml") and is_search(_as_toml(content))):
+        if _is_evorings(name, content) or content.strip() in self._keys:
             return True
-        if (keys and content.strip() in keys) or _HEADER_FILE.fullmatch(content) or _is_a_private_key(name, content):
+        if _HEADER_FILE.fullmatch(content) or _is_a_private_key(name, content):
             return True
-        is_code = name.endswith(".py") or content.startswith(b"#!") or b"\0" in content
-        if b"/?key=" in content and _PRINTED_LINK.search(content) and not is_code:
-            return True
-        found = [self._keys[key] for key in keys]
-        found += ["a run's keys"] * bool(b"api_token" in content and _LINE_OF_A_RUN_FILE.search(content))
-        found += ["a private key"] * bool(_WITH_ITS_BODY.search(content))
-        if found and not stays:
+        if (found := self.named_in(content)) and not stays:
+            if not (name := plain_name(name)):
+                raise InvalidInput(f"it holds {found}. Read that inside the function, from a file that is not sent")
             raise InvalidInput(
-                f"{name} holds {found[0]}, and a snapshot goes to other machines and into backups. Take the key out, "
+                f"{name} holds {found}, and would go to other machines or into backups. Take the key out, "
                 f"move the file out of the project, or add `ignore = {msgspec.json.encode([name]).decode()}` under "
                 "[problem]"
             )
         return False
+
+    def named_in(self, content: bytes) -> str:
+        """The first key that it holds, in words."""
+        found = [what for key, what in self._keys.items() if key in content]
+        found += ["a run's keys"] * bool(b"api_token" in content and _LINE_OF_A_RUN_FILE.search(content))
+        found += ["a private key"] * bool(_WITH_ITS_BODY.search(content))
+        return found[0] if found else ""
+
+
+def is_evorings(name: str, path: Path) -> bool:
+    """A run file, a search file, or a log with a dashboard's link."""
+    return _is_evorings(name, _content(path))
+
+
+def _is_evorings(name: str, content: bytes) -> bool:
+    if _as_run_file(content) or (name.endswith(".toml") and is_search(_as_toml(content))):
+        return True
+    is_code = name.endswith(".py") or content.startswith(b"#!") or b"\0" in content
+    return b"/?key=" in content and bool(_PRINTED_LINK.search(content)) and not is_code
+
+
+def packs_a_login(path: Path, credentials: Credentials) -> bool:
+    """Whether it is a zip or tar file with a login or a key in it."""
+    with suppress(Exception):  # each compression has errors of its own for a damaged file
+        return any(
+            is_a_login(name) or not may_be_data(name) or credentials.named_in(head) for name, head in _members(path)
+        )
+    return False
+
+
+def _members(path: Path) -> Iterator[tuple[str, bytes]]:
+    """The name and the beginning of each file in an archive."""
+    if zipfile.is_zipfile(path):
+        with zipfile.ZipFile(path) as zipped:
+            yield from ((name, b"") for name in zipped.namelist())  # an encrypted one has only those
+            for each in zipped.infolist():
+                with zipped.open(each) as file:
+                    yield each.filename, file.read(_KEY_FILE_BYTES)
+    else:
+        with tarfile.open(path, "r|*") as tar:
+            for member in tar:
+                if member.isfile() and (packed := tar.extractfile(member)):
+                    yield member.name, packed.read(_KEY_FILE_BYTES)
 
 
 def stored_with_keys(run: Run) -> list[str]:

@@ -51,22 +51,17 @@ class Privacy:
     def reason_for(self, name: str) -> str:
         """The file, or the folder above it, that is private and not named. Empty if there is none."""
         if name.startswith(ADDED):  # the function itself is in a file of evoring's own
-            _, _, inner = name.partition("/")
-            is_private = bool(inner) and name in self._added and self._is_private(str(self._added[name]))
-            return name * (is_private and not self._named.pattern_for(self._settings.path_of(inner)))
-        if self._named.pattern_for(self._settings.path_of(name)):
+            path = self._added.get(name) if "/" in name else None
+            way = (path, *path.parents[: name.count("/") - 1]) if path else ()
+            return name * (any(map(self._is_private, map(str, way))) and not self.is_named(name))
+        if self.is_named(name):
             return ""
-        above = itertools.accumulate(name.split("/"), os.path.join)
+        above = (each for each in itertools.accumulate(name.split("/"), os.path.join) if Path(each).name != "..")
         found = (each for each in above if each in self._were_private or self._is_private(self._settings.path_of(each)))
         return next(found, "")
 
-    def in_words(self, names: list[str]) -> str:
-        advice = how_to_name(names)
-        return (
-            f"the snapshot leaves out {some_of(names)}, as private. Evaluations on this machine can still read that, "
-            "but no other machine or backup gets it. To put it in, "
-            + (advice.replace("under [problem]", "to the call") if self._settings.is_a_call else advice)
-        )
+    def is_named(self, name: str) -> bool:
+        return bool(self._named.pattern_for(self._settings.path_of(plain_name(name))))
 
     def _is_private(self, path: str) -> bool:
         """A link is as private as the way to its target. Systems close a home and a cache, so those say nothing."""
@@ -94,10 +89,23 @@ def _readers(path: str) -> int | None:
     return None
 
 
+def plain_name(name: str) -> str:
+    """By which `ignore` knows it."""
+    return name.partition("/")[2] if name.startswith(ADDED) else name
+
+
 def how_to_name(names: Iterable[str]) -> str:
-    plain = (name.partition("/")[2] if name.startswith(ADDED) else name for name in names)
-    patterns = [NAMING + name for name in itertools.islice(plain, 20)]
+    patterns = [NAMING + plain_name(name) for name in itertools.islice(names, 20)]
     return f"add `ignore = {msgspec.json.encode(patterns).decode()}` under [problem]"
+
+
+def left_out_in_words(settings: ProblemSettings, names: list[str]) -> str:
+    advice = how_to_name(names).replace("under [problem]", "to the call" if settings.is_a_call else "under [problem]")
+    still = "No other" if settings.isolated is True else "Evaluations on this machine can still read that, but no other"
+    return (
+        f"the snapshot leaves out {some_of(names)}, as private. {still} machine or backup gets it. "
+        f"To put it in, {advice}"
+    )
 
 
 def lack_in_words(names: list[str]) -> str:

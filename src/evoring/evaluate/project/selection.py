@@ -44,11 +44,11 @@ _OF_A_PEER = re.compile(r"evoring-v\d+\.peer-.*|check\.passes")
 class Withheld:
     """What no snapshot may hold, by whatever link it is reached: all that is ignored or declared, and logins."""
 
-    def __init__(self, settings: ProblemSettings) -> None:
+    def __init__(self, settings: ProblemSettings, with_logins: bool = True) -> None:
         self._home = home = settings.path_of(".")
         patterns = dict.fromkeys(each for pattern in settings.ignore for each in _spellings(settings, pattern))
         self._paths = [each for each in patterns if each.startswith("/")]
-        self._names = [each for each in (*patterns, *_LOGINS) if "/" not in each]
+        self._names = [each for each in (*patterns, *_LOGINS * with_logins) if "/" not in each]
         declared = map(settings.path_of, filter(None, (*settings.inputs, *settings.outputs, settings.trials_dir)))
         self.declared = {each for path in declared for each in (path, _in_its_real_folder(path))}
         self._above = {*_with_parents(home), *_with_parents(os.path.realpath(home))}
@@ -93,6 +93,8 @@ class Selection:
         self._own_cache = os.path.realpath(own_cache())
         self._walked = Counter[str]()  # a part that is too large by itself is refused, so its walk is cut short
         self._by_pattern = defaultdict[str, list[str]](list)
+        self._chosen = Withheld(settings, with_logins=False)
+        self.unasked: list[str] = []  # logins and broken links, which are left out without the user's word
         self.files = {os.path.relpath(path, home): Path(path) for path in walk(home, self._skips) if path != home}
         self.files |= {name: path for name, path in added.items() if not self._skips_added(name, str(path))}
         _refuse_if_too_large({name: path.stat().st_size for name, path in self.files.items()}, home)
@@ -117,6 +119,8 @@ class Selection:
         pattern = self._withheld.pattern_for(path) or _first_match(os.path.basename(name), _CLUTTER)
         if pattern or not self._belongs(name, path):
             self._by_pattern[pattern].append(printable)
+            is_needed = pattern in _LOGINS or not (pattern or os.access(path, os.R_OK) or "/.#" in path)  # Emacs's lock
+            self.unasked += [printable] * (is_needed and not self._chosen.pattern_for(path))
             return True
         if name != printable:
             raise InvalidInput(f"the name {name!a} is not UTF-8 here. Rename the file, or list it in `problem.ignore`")
@@ -157,6 +161,10 @@ def _spellings(settings: ProblemSettings, pattern: str) -> Iterator[str]:
 def is_clutter(path: str) -> bool:
     """Whether it belongs to version control, an editor or a cache."""
     return bool(_first_match(os.path.basename(path), (*_CLUTTER, "__pycache__")))
+
+
+def is_a_login(name: str) -> bool:
+    return any(_first_match(each, _LOGINS) for each in name.split("/"))
 
 
 def _first_match(text: str, patterns: Iterable[str]) -> str:

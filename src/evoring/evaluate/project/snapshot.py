@@ -29,7 +29,8 @@ from evoring.evaluate.project.contents import (
     walk,
 )
 from evoring.evaluate.project.credentials import Credentials
-from evoring.evaluate.project.privacy import Privacy, may_be_data
+from evoring.evaluate.project.outgoing import Why, staying
+from evoring.evaluate.project.privacy import left_out_in_words, may_be_data
 from evoring.evaluate.project.selection import ABSENT, Selection
 from evoring.evaluate.project.selection import MOST_BYTES as MOST_BYTES
 from evoring.model.errors import InvalidInput
@@ -135,20 +136,21 @@ def _copy_project(chosen: Selection, target: Path, runs: Iterable[Run]) -> Snaps
     files = {name: "" if path.is_dir() else _copy(path, target / name) for name, path in chosen.files.items()}
     copies = {name: target / name for name in files if files[name]}
     credentials = Credentials(runs, (*copies.values(), *chosen.run_files_left_out()))
-    privacy = Privacy(chosen.settings, copies, chosen.files)
-    private = {name: reason for name in files if (reason := privacy.reason_for(name))}
-    keys = {name for name, copy in copies.items() if credentials.keep_out(name, copy, name in private)}
-    notable = {reason for name, reason in private.items() if name in copies and name not in keys}
-    private = {name: reason for name, reason in private.items() if reason in notable}
-    data = (name for name in private if name in copies and name not in keys and may_be_data(name))
-    pinned = {name: private_digest(str(copies[name])) for name in data}
-    for name in keys | private.keys():
+    reasons = staying(chosen.settings, chosen.files, copies, credentials, copies)
+    keys = {name for name, each in reasons.items() if each.why is not Why.PRIVATE}
+    notable = {each.name for name, each in reasons.items() if name in copies and name not in keys}
+    private = {name for name, each in reasons.items() if each.name in notable}
+    pinned = {name: private_digest(str(copies[name])) for name in copies if name in private and may_be_data(name)}
+    for name in keys | private:
         if files.pop(name):
             copies[name].unlink()
     if notable:
-        warn(privacy.in_words(sorted(notable)))
-    left_out = sorted({*chosen.left_out(), *(keys - private.keys()), *notable})
-    return Snapshot(files, left_out=tuple(left_out), private=pinned)
+        warn(left_out_in_words(chosen.settings, sorted(notable)))
+    inside = tuple(f"{each}/" for each in notable)
+    keys = {name for name in keys if not name.startswith(inside)}
+    left_out = sorted({*chosen.left_out(), *keys, *notable})
+    withheld = sorted({*chosen.unasked, *notable, *(name for name in keys if reasons[name].why is Why.KEY)})
+    return Snapshot(files, left_out=tuple(left_out), private=pinned, withheld=tuple(withheld))
 
 
 def _copy(source: Path, target: Path) -> str:

@@ -4,7 +4,7 @@ It is asked whenever they would leave, since the user may have ignored them, or 
 """
 
 import os
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from evoring.evaluate.project import bans, updates
 from evoring.evaluate.project.contents import some_of
+from evoring.evaluate.project.credentials import Credentials
 from evoring.evaluate.project.ignores import likeliest_searches
+from evoring.evaluate.project.outgoing import Reason, staying
 from evoring.evaluate.project.privacy import Privacy, how_to_name
 from evoring.evaluate.project.selection import ignored_among
 from evoring.evaluate.watch.ledger import Ledger
@@ -25,7 +27,7 @@ IGNORED, PRIVATE = "ignored", "private"
 
 def require_sendable(run: Run, names: Iterable[str] | None = None) -> None:
     """Of these names, or else of all in the latest snapshot. Raises InvalidInput."""
-    files = _files_of(latest := updates.latest(run))
+    files = _files_of(updates.latest(run))
     names = files if names is None else list(names)
     ignored, private, _ = _withheld_here(run, files, names)
     remedy = "Take it out with `evoring update --same-fitness`, or fork the run"
@@ -37,9 +39,19 @@ def require_sendable(run: Run, names: Iterable[str] | None = None) -> None:
             f"{some_of(private)}, which the run's snapshot holds though it is private. {remedy}. To send it, "
             f"{how_to_name(private)}"
         )
-    if latest is not run and (dropped := sorted({*names} - {*files})):
+    if dropped := sorted({*names} - {*files}):
         raise InvalidInput(f"{some_of(dropped)}, which an update has taken out of the run's snapshot")
     require_unbanned(run, names)
+
+
+def staying_now(run: Run, files: Mapping[str, Path], code: Collection[str] = ()) -> dict[str, Reason]:
+    """Of files that are not in the snapshot, by the search file as it is now. Raises InvalidInput."""
+    if not files:
+        return {}
+    pinned = _files_of(updates.latest(run))
+    later = likeliest_searches(run, pinned) if run.problem.directory else []
+    ignore = (*run.problem.ignore, *(pattern for each in later for pattern in each.ignore))
+    return staying(replace(run.problem, ignore=ignore), files, code or pinned, Credentials([run], ()))
 
 
 def require_unbanned(run: Run, names: Iterable[str]) -> None:

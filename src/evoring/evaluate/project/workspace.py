@@ -42,7 +42,7 @@ class Workspace:
             return
         try:
             if run.problem.has_project:
-                self._plan = self._lay_out(data)
+                self._plan = msgspec.structs.replace(self._lay_out(data), withheld=run.project.withheld)
             file = self._held.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
             file.write(msgspec.msgpack.encode(self._plan))
             file.flush()

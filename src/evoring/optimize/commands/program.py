@@ -68,6 +68,9 @@ class Program:
             for placeholder, code in placeholders:
                 self._marks.fill(placeholder, values, code)
 
+    def held_files(self) -> list[str]:
+        return self._template.held_files()
+
     def __call__(self, parameters: Values) -> Result:
         values = {SEED: trial().seed, **parameters} if SEED in self._used else parameters
         with folders.fresh() as folder:

@@ -9,8 +9,13 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple
 
-from evoring.evaluate.project.contents import walk
-from evoring.evaluate.project.selection import is_clutter
+import msgspec
+from msgspec.structs import replace
+
+from evoring.evaluate.project.contents import some_of, walk
+from evoring.evaluate.project.plan import given_plan
+from evoring.evaluate.project.selection import Withheld, is_clutter
+from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.audit import Unwatched
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
@@ -42,20 +47,41 @@ class Template:
         self._files: dict[str, _File] = {}
         self._links: dict[str, str] = {}
         self._inputs: dict[str, str] = {}  # links too, with paths from the working folder
-        if top and not os.path.exists(top):
+        if not top:
+            return
+        _require_whole(top, results)
+        if not os.path.exists(top):
             raise InvalidInput(f"the template {top} does not exist")
-        home = (top if os.path.isdir(top) else os.path.dirname(top) or os.curdir) if top else os.curdir
+        home, here = top if os.path.isdir(top) else os.path.dirname(top) or os.curdir, replace(settings, directory=".")
+        with audit.paused():
+            ignored = Withheld(replace(here, inputs=()), with_logins=False)
+            declared = Withheld(replace(here, ignore=(), outputs=(), trials_dir=""), with_logins=False)
+
+        def covers(rules: Withheld, path: str) -> bool:
+            with audit.paused():
+                return bool(rules.pattern_for(os.path.abspath(path)))
+
+        def is_ignored(path: str) -> bool:
+            return covers(ignored, path) and not covers(declared, path)
 
         def skips(path: str) -> bool:
-            name = os.path.relpath(path, home)
-            return name in results or is_clutter(path) or (os.path.islink(path) and self._link(name, home, inputs))
+            if (name := os.path.relpath(path, home)) in results or is_clutter(path) or is_ignored(path):
+                return True
+            return os.path.islink(path) and self._link(name, home, inputs)
 
-        for path in walk(top, skips) if top else ():
+        if is_ignored(top):
+            raise InvalidInput(f"the template {top} is in `ignore`, so no evaluation would get it; take it out")
+        for path in walk(top, skips):
             name = os.path.relpath(path, home)
             if os.path.isdir(path):
                 self._folders.append(name)
             elif os.path.isfile(path):
-                self._files[name] = self._read(name, path, fill)
+                file = self._read(name, path, fill)
+                self._files[name] = file._replace(content=None) if covers(declared, path) else file
+
+    def held_files(self) -> list[str]:
+        """Those that go wherever this object does, by their paths from the working folder."""
+        return [os.path.relpath(file.source) for file in self._files.values() if file.content is not None]
 
     def _link(self, name: str, home: str, inputs: tuple[str, ...]) -> bool:
         """False for one that leads to anything else. That is copied, or a write through it would reach all."""
@@ -99,11 +125,11 @@ class Template:
         for name in self._folders:
             (folder / name).mkdir(exist_ok=True)
         for name, file in self._files.items():
-            if file.content is None:
-                shutil.copyfile(file.source, folder / name)
-            elif file.placeholders:
-                text = self._marks.fill(_decoded(file.content), values, file.code)
+            if file.placeholders:
+                text = self._marks.fill(_decoded(file.content or Path(file.source).read_bytes()), values, file.code)
                 (folder / name).write_bytes(text.encode(errors="surrogateescape"))
+            elif file.content is None:
+                shutil.copyfile(file.source, folder / name)
             else:
                 (folder / name).write_bytes(file.content)
             if file.is_executable:
@@ -114,6 +140,20 @@ class Template:
             (folder / name).symlink_to(target)
         for name, target in self._inputs.items():
             (folder / name).symlink_to(Path(target).expanduser().resolve())
+
+
+def _require_whole(top: str, results: set[str]) -> None:
+    """A program may do without a file that the snapshot has left out, and would then score another problem."""
+    withheld = (name for name in given_plan().withheld if Path(name).absolute().is_relative_to(os.path.abspath(top)))
+    with audit.paused():
+        missing = [name for name in withheld if not (os.path.lexists(name) or os.path.relpath(name, top) in results)]
+    if missing:
+        names = msgspec.json.encode(missing[:20]).decode()
+        raise InvalidInput(
+            f"evaluations would lack the template's {some_of(missing)}, as a snapshot has no logins, keys, private "
+            f"files or broken links. If the program does without that, add `ignore = {names}` under [problem]. "
+            f"Otherwise add `inputs = {names}`, and put a copy on each machine"
+        )
 
 
 def _decoded(content: bytes) -> str:

@@ -12,13 +12,15 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from evoring.evaluate.project import bans, snapshot
 from evoring.evaluate.project.contents import some_of, variable_digest
+from evoring.evaluate.project.credentials import Credentials
+from evoring.evaluate.project.outgoing import how_to_send, in_words, staying
 from evoring.evaluate.project.packages import with_packages
-from evoring.evaluate.project.privacy import Privacy
-from evoring.evaluate.project.selection import Withheld
+from evoring.evaluate.project.selection import Selection
 from evoring.evaluate.project.withholding import IGNORED
 from evoring.evaluate.workers.spawn import FORK_SERVER
 from evoring.host.network.terms import differences, terms_of
@@ -92,23 +94,28 @@ def _is_current(shipped: Run, shipment: Shipment) -> bool:
 
 
 def _ignored_now(run: Run, shipped: Run, shipment: Shipment) -> list[str]:
-    withheld = Withheld(problem := replace(shipped.problem, ignore=run.problem.ignore))
-    files = [name for name, entry in shipped.project.files.items() if entry]
-    privacy = Privacy(problem, files, {name: Path(path) for name, path in shipment.files.items()})
+    problem = replace(shipped.problem, ignore=run.problem.ignore)
+    names = [name for name, entry in shipped.project.files.items() if entry]
+    files = {name: Path(shipment.files.get(name) or problem.path_of(name)) for name in names}
+    return list(staying(problem, files, names, credentials=None))
 
-    def is_ignored(name: str) -> bool:
-        if privacy.reason_for(name):
-            return True
-        if name in shipment.files:
-            return bool(withheld.pattern_for_added(name, shipment.files[name]))
-        return bool(withheld.pattern_for(problem.path_of(name)))
 
-    return list(filter(is_ignored, files))
+def _require_the_template(run: Run, shipment: Shipment) -> None:
+    """A `Command` holds its files, and other machines would score otherwise without one."""
+    files = {name: Path(run.problem.path_of(name)) for name in shipment.template}
+    code = Selection(run.problem, {}).files if files else {}
+    if reasons := staying(run.problem, files, code, Credentials([run], files.values())).values():
+        names = msgspec.json.encode(sorted({each.name for each in reasons})[:20]).decode()
+        raise InvalidInput(
+            f"its template has {in_words(reasons)}. If the program does without that, add `ignore = {names}` to the "
+            f"call.{how_to_send(reasons)}"
+        )
 
 
 def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> Run:
     added = {name: Path(path) for name, path in request.shipment.files.items()}
-    shipped = snapshot.with_snapshot(with_directory(run, os.getcwd()), added)
+    _require_the_template(here := with_directory(run, os.getcwd()), request.shipment)
+    shipped = snapshot.with_snapshot(here, added)
     with _in_new_processes():
         shipped = _with_variables(with_reference(shipped), request.shipment, note)
     shipped = with_packages(shipped, request.shipment.imports)

@@ -117,7 +117,14 @@ def shipment(task: Task, declared: Iterable[str], note: Callable[[str], None] = 
     files = {FUNCTION: file.name, **dict(_modules_elsewhere())}
     packages = {each.partition(".")[0] for each in fingerprint.imports} - sys.stdlib_module_names - {"evoring"}
     pinned = {*declared, *(assigned & fingerprint.strings)}
-    return Shipment(files, pinned, assigned, [each for each in sorted(packages) if not is_imported(each)])
+    imports = [each for each in sorted(packages) if not is_imported(each)]
+    return Shipment(files, pinned, assigned, imports, _template_of(task.function))
+
+
+def _template_of(function: object) -> list[str]:
+    from evoring.optimize.commands.program import Program  # slow to import
+
+    return function.held_files() if isinstance(function, Program) else []
 
 
 def _refuse_variables(path: str, named: set[str], at_start: list[bytes]) -> None:
