@@ -17,6 +17,7 @@ from tests.ring.harness import PROBLEM, ask, evoring, refusal, until, write_sear
 
 FOLLOWED_IN_VIRTUAL_TIME = {"no_room", "refilling", "lost_leaders"}  # by peer/test_configure.py and test_recover.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"importing", "not_imported"}  # by peer/test_imports.py
+FOLLOWED_IN_VIRTUAL_TIME |= {"left_out"}  # by peer/test_failed_imports.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"lost_disks"}  # by peer/test_lost_disks.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"no_progress"}  # by peer/test_no_progress.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"done_early"}  # by peer/test_done_early.py

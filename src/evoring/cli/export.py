@@ -96,7 +96,7 @@ def export(
         if ranking:
             say(f"\n{words.reevaluated(ranking)}\n{out / REEVALUATED} holds the first.")
         if manifest.average:
-            say(_about(manifest.average))
+            say(_about(manifest.average, manifest.candidates[0]))
         if run.is_pitch:
             used = "average" if manifest.average else "best"
             logs = "" if "data" in run.problem.options else "; `evoring data generate logs` writes some to try"
@@ -173,9 +173,13 @@ def known_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:
     return [*given, *(RingFolder(target.dir).all_data() if target.dir else ())]
 
 
-def _about(average: Averaged) -> str:
+def _about(average: Averaged, best: Exported) -> str:
     figures = average.metrics | {name: average.assessment[name] for name in ("test_mse", "test_skill")}
     lines = [f"  {name:<28} {value:.6g}" for name, value in figures.items()]
+    if average.metrics.get("validation_mse_of_the_best") != best.metrics.get("validation_mse"):
+        lines.append(
+            "These validation errors are of the same rows. The best's figures above are of an evaluation's sample."
+        )
     return "\n".join([f"\nThe average of {len(average.members)} networks:", *lines])
 
 

@@ -38,6 +38,8 @@ def with_record_of_split(problem: ProblemSettings, old: Run | None) -> ProblemSe
         return problem
     if problem.is_pitch and problem.options.get("data"):
         problem = replace(problem, options={"reader": PITCH_READER} | problem.options)
+        if channels := [name for _, each in earlier for name in each.get("channels", "").split(", ") if name]:
+            problem = replace(problem, options=problem.options | {"earlier_channels": sorted(set(channels))})
     if (record := _work_out(problem, earlier)) is None:
         return problem
     if earlier and problem.options.get("data"):

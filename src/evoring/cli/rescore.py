@@ -9,10 +9,11 @@ import itertools
 import os
 import secrets
 import time
+from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Self
 
 import msgspec
 from msgspec.structs import replace
@@ -22,6 +23,8 @@ from evoring.cli.fork import forked
 from evoring.cli.target import USUAL_WAIT_S, RunFile, Target
 from evoring.client import Client
 from evoring.evaluate.project import snapshot, updates
+from evoring.evaluate.project.edits import new_imports
+from evoring.evaluate.project.packages import with_packages
 from evoring.fleet.hosts import Fleet, read_hosts, recall, remember
 from evoring.fleet.rollout import STRAGGLERS_S
 from evoring.launch import resume, succession
@@ -31,8 +34,9 @@ from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
 from evoring.model.files import STORE, load_run, load_search, write_private, write_run
 from evoring.model.search import Run, Search, StopRules, configured
 from evoring.model.syncing import sync_name
-from evoring.model.views import Status
+from evoring.model.views import Member, Status
 from evoring.system.terminal import say
+from evoring.web.project import word_name
 
 NO_OPERATOR = "this run has no operator's key, so its snapshot cannot change; `evoring fork` the run"
 CUT_SHORT = "The last `update --rescore` was cut short, so this completes it."
@@ -42,9 +46,13 @@ PATIENCE_S = 45.0  # for the first peer to come over
 class _Unfinished(msgspec.Struct, frozen=True):
     """What the old ring can no longer be asked."""
 
-    settings: dict[str, Any]
     addresses: dict[int, str]  # of its members
     down: list[int]
+
+    @classmethod
+    def of(cls, members: Iterable[Member]) -> Self:
+        staying = [each for each in members if not each.retired]
+        return cls({each.id: each.http or "" for each in staying}, [each.id for each in staying if not each.up])
 
 
 def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path | None) -> None:
@@ -57,13 +65,16 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
         with target.bound_to(run).connect(run_file, USUAL_WAIT_S) as client:
             status, members = client.status(member=True), client.ring(member=True).members
             run = updates.sharing(run, sorted({each for use in Uptake(client).uses.values() for each in use.folders}))
-            search = load_search(file) if file else run
-            new = _next_run(run, client, status, search, run.stop, file, top)
-        places = {each.id: each.http or "" for each in members if not each.retired}
-        note = _Unfinished(_settings_in(status), places, [each.id for each in members if not each.up])
+            told = resume.told(folder := RingFolder(Path(run.folder)))
+            rules = told.stop if told else run.fork.stop_as_written or run.stop
+            search = load_search(file) if file else replace(run, stop=rules)
+            new = _next_run(run, client, status, search, rules, file, top)
+        note = _Unfinished.of(members)
         write_private(_note_of(replace(new, folder=run.folder)), msgspec.json.encode(note), overwrite=True)
         succession.announce(run, new)
         snapshot.remove_draft(new)
+        if told:
+            resume.remember(folder, search.stop)
         run = succession.latest(run)
     note = msgspec.json.decode(_note_of(run).read_bytes(), type=_Unfinished)
     if not (arrived := _await_the_peers(run, note, PATIENCE_S if target.wait is None else target.wait)):
@@ -75,11 +86,13 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
         client.folder = Path(run.folder)
         _start(client, len(arrived))
         client.status(member=True)
-        if note.settings:
-            client.configure(note.settings)
         _note_of(run).unlink()
         say(f"The ring goes on as run {run.run_id}. `evoring status` follows its import.")
-    if missing := sorted(note.addresses.keys() - arrived.keys()):
+    _require_all(note, arrived)
+
+
+def _require_all(note: _Unfinished, arrived: Collection[int]) -> None:
+    if missing := sorted(note.addresses.keys() - arrived):
         raise Unsure(f"of the old run, {words.named(missing)} did not come yet. Each follows once its launcher can")
 
 
@@ -120,19 +133,26 @@ def rescore_fleet(folder: RingFolder, top: int | None, file: Path | None) -> Non
         listed = read_hosts(Path(fleet.hosts_file))
         if fleet.rescoring == folder.load_run().run_id:
             say(CUT_SHORT)
-            failures = up.bring_up(folder, fleet, listed, up.PATIENCE_S)
+            failures, joined = up.bring_up(folder, fleet, listed, up.PATIENCE_S), _Unfinished.of(())
         else:
             fleet = replace(fleet, search_file=str(file.resolve(strict=True))) if file else fleet
-            failures = up.bring_up(folder, fleet, listed, up.PATIENCE_S, _successor(folder, fleet, top))
+            successor, joined = _successor(folder, fleet, {each.name for each in listed}, top)
+            failures = up.bring_up(folder, fleet, listed, up.PATIENCE_S, successor)
         if len(failures) < len(listed):
             up.conclude(folder, None, listed)
     up.require_all(failures, "Their results are scored again once `evoring up` reaches them")
+    _require_all(joined, _await_the_peers(folder.load_run(), joined, PATIENCE_S))
 
 
-def _successor(folder: RingFolder, fleet: Fleet, top: int | None) -> up.Successor:
+def _successor(folder: RingFolder, fleet: Fleet, listed: set[str], top: int | None) -> tuple[up.Successor, _Unfinished]:
+    """Also gives the members that are on no listed host. They follow the signed word, which the hosts then serve."""
     old, file = folder.load_run(), Path(fleet.search_file) if os.path.isfile(fleet.search_file) else None
     with Client(old, folder.contacts().http, patience_s=up.ANSWER_S).bind(old.run_id) as client:
         status, last_rules = client.status(member=True), (resume.told(folder) or old).stop
+        hosts = {each.address for each in fleet.hosts if each.name in listed}
+        joined = _Unfinished.of(each for each in client.ring(member=True).members if each.host not in hosts)
+        if joined.addresses:
+            updates.key_of(old)
         search = up.ignoring(load_search(file), fleet, folder) if file else replace(old, stop=last_rules)
         run = _next_run(old, client, status, search, last_rules, file, top)
     snapshot.store(run, folder.path)
@@ -141,7 +161,10 @@ def _successor(folder: RingFolder, fleet: Fleet, top: int | None) -> up.Successo
     snapshot.remove_draft(run)
 
     def commit() -> None:
-        remember(folder, replace(recall(folder), rescoring=run.run_id, settings=_settings_in(status), importer=""))
+        remember(folder, replace(recall(folder), rescoring=run.run_id, importer=""))
+        (folder.path / STORE / word_name(old.run_id)).unlink(missing_ok=True)  # of a try that was cut short here
+        if old.operator and old.operator == run.operator:
+            succession.announce(old, load_run(draft))
         resume.remember(folder, search.stop)
         (kept := folder.path / f"run-{old.run_id}.toml").unlink(missing_ok=True)
         os.link(folder.run_file, kept)
@@ -149,7 +172,7 @@ def _successor(folder: RingFolder, fleet: Fleet, top: int | None) -> up.Successo
         os.replace(draft, folder.run_file)
         sync_name(folder.run_file)
 
-    return up.Successor(load_run(draft), commit)
+    return up.Successor(load_run(draft), commit), joined
 
 
 def _next_run(
@@ -160,17 +183,18 @@ def _next_run(
         raise Conflict("the run is still importing an earlier one; wait until `evoring status` no longer says so")
     best = ring.top(top).candidates if top else []
     old = replace(configured(written, status.settings), folder=written.folder)
-    search = replace(search, stop=status.stop) if search.stop == rules else search
-    run = forked(old, search, old.peers or None, None, file, rescore=True)
+    stop = status.stop if search.stop == rules else search.stop
+    run = forked(old, replace(search, stop=stop), old.peers or None, None, file, rescore=True)
+    if run.problem.has_project:  # a machine that lacks one of them would fail the results that need it
+        run = with_packages(run, new_imports(updates.latest(written), run))
+    settings = {name: each for name, each in status.settings.items() if not name.startswith("fork.")}
+    fork = replace(run.fork, settings=msgspec.json.encode(settings).decode())
+    run = replace(run, fork=replace(fork, stop_as_written=None if search.stop == stop else search.stop))
     run = replace(run, secret=old.secret, api_token=old.api_token, certificate=old.certificate, run_id=_id_after(old))
     if top and len(best) == top:
         run = replace(run, fork=replace(run.fork, drop_below=best[-1].fitness * old.problem.sign))
     say(_cost(status, old, top if run.fork.drop_below is not None else None))
     return run
-
-
-def _settings_in(status: Status) -> dict[str, Any]:
-    return {name: each for name, each in status.settings.items() if not name.startswith("fork.")}
 
 
 def _id_after(old: Run) -> str:

@@ -314,7 +314,7 @@ def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
     say(f"{health(status).headline} {words.progress(status)}.")
     if causes := words.failures(status):
         say(f"Failures   {causes}\n{'':<11}`evoring failures --dir {folder.path}` has the tracebacks.")
-    for each in (each for each in status.obstacles if each.kind in ("not_imported", "mixed_scores")):
+    for each in (each for each in status.obstacles if each.kind in ("not_imported", "left_out", "mixed_scores")):
         warn(f"{each.message} {each.remedy}")
     if losses := words.losses(status, client.ring().members):
         warn(f"during the run, {losses}")

@@ -219,9 +219,7 @@ def conclude(folder: RingFolder, search: Search | None, listed: list[Host]) -> N
     with Client(run, folder.contacts().http, patience_s=ANSWER_S) as client:
         if (fleet := recall(folder)).rescoring == run.run_id:
             client.status(member=True)  # the new run has begun
-            if fleet.settings:
-                client.configure(fleet.settings)
-            remember(folder, replace(fleet, rescoring="", settings={}))
+            remember(folder, replace(fleet, rescoring=""))
         if search and search.stop != (told.stop if told else run.stop):
             client.set_stop_rules(search.stop)
             resume.remember(folder, search.stop)

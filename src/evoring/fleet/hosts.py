@@ -2,7 +2,6 @@
 
 import re
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -40,8 +39,7 @@ class Fleet(msgspec.Struct, frozen=True):
     evaluators: int = 0  # 0: one for each core
     hosts: tuple[Host, ...] = ()  # all that have been reached, until they are neither listed nor members
     importer: str = ""  # the name of the host that has been given the backup, if the run imports one
-    rescoring: str = ""  # the id of a run that `update --rescore` has made, until it has begun and has these settings
-    settings: dict[str, Any] = {}
+    rescoring: str = ""  # the id of a run that `update --rescore` has made, until it has begun
 
 
 def read_hosts(path: Path) -> list[Host]:

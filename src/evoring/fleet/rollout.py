@@ -33,6 +33,7 @@ from evoring.model.files import STORE, write_run
 from evoring.model.search import Contacts, Run
 from evoring.model.tickets import Tickets
 from evoring.results.fork.folders import remembered
+from evoring.web.project import word_name
 
 T = TypeVar("T")
 
@@ -199,7 +200,9 @@ class Rollout:
 
     def _send_the_update(self, session: Session) -> None:
         """Peers take it up at once, so it comes after its files and its packages."""
-        signed = self._folder.path.glob(f"{STORE}/update-{self._run.run_id}.json")
+        store, run = self._folder.path / STORE, self._run
+        words = (each for each in store.glob(word_name("") + "*") if each.name != word_name(run.run_id))
+        signed = *store.glob(f"update-{run.run_id}.json"), *words  # those let joined machines follow a rescoring
         session.send(parcel := Parcel(f"project/{STORE}", {each.name: each for each in signed}), session.lacks(parcel))
 
     def _send(self, session: Session, parcel: Parcel, what: str, require: Callable[[], object] = lambda: None) -> None:

@@ -91,10 +91,11 @@ def _edited(run: Run, search: Search) -> Run:
 
 
 def as_written(problem: ProblemSettings) -> ProblemSettings:
-    """Without what a pitch run records of its logs: their split, and the rules by which they are read."""
+    """Without what a pitch run records of its logs: their split and channels, and the rules by which they are read."""
     options = {name: value for name, value in problem.options.items() if name != "split" or not _is_a_record(value)}
     if problem.is_pitch:
         options.pop("reader", None)
+        options.pop("earlier_channels", None)
     return msgspec.structs.replace(problem, options=options)
 
 

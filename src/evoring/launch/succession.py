@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.evaluate.project import snapshot, updates
+from evoring.evaluate.project.contents import differing, some_of
 from evoring.host.folder import GIVEN
 from evoring.launch.fetching import fetch_project, fetch_word, require_what_is_not_sent
 from evoring.launch.folder import RingFolder
@@ -118,7 +119,8 @@ def watching(
             try:
                 _ask(run, [*supervisor.loaded_addresses().values()], [*seeds, *folder.contacts().http])
                 if word := _word_for(run):
-                    require_what_is_not_sent(_keep(run, word))
+                    require_what_is_not_sent(new := _keep(run, word))
+                    _require_the_inputs(new)
                     supervisor.give_way()
                     return
             except (EvoringError, OSError) as error:
@@ -131,6 +133,12 @@ def watching(
         yield
     finally:
         ended.set()
+
+
+def _require_the_inputs(run: Run) -> None:
+    """The next run's peers would refuse any others, and the launcher would end."""
+    if names := differing(run.project.inputs, snapshot.input_digests(run.problem)):
+        raise InvalidInput(f"its declared inputs are not those of the new run; copy {some_of(names)} here")
 
 
 def _ask(run: Run, ours: list[str], known: list[str]) -> None:

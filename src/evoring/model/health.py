@@ -7,7 +7,7 @@ from evoring.model.views import Obstacle, Status, View
 # By themselves, these do no harm.
 ROUTINE = (
     "not_started", "not_done", "down", "forgetting", "leaving", "slow", "importing", "held_back", "vital_zone",
-    "lost_zone", "stuck",
+    "lost_zone", "stuck", "left_out",
 )  # fmt: skip
 NO_LABEL = "(no label)"
 

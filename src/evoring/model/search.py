@@ -30,7 +30,7 @@ Objectives = Annotated[
 Grid = Annotated[tuple[Count, ...], Meta(max_length=limits.NICHE_SIDES)]
 FOUNDERS = 8
 TIDIED: Final = "tidied"
-PITCH_READER = 3  # the rules by which a new run reads flight logs
+PITCH_READER = 4  # the rules by which a new run reads flight logs
 PITCH = "pitch problem"  # a key in the identity of that problem and of its subclasses
 
 
@@ -241,6 +241,8 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     is_of_backup: bool = False  # likewise, it imports a backup that `--from` names
     backup_evaluations: int = 0  # of the backup that was named. One with fewer is older, and may lack its entries
     drop_below: float | None = None  # results with a lower score in the old run are left out
+    settings: str = "{}"  # JSON, as TOML has no null: what `configure` had changed, with which the ring is founded
+    stop_as_written: StopRules | None = None  # the search file's, where `stop` is what `stop-rules` had made of them
 
     @property
     def imports_a_backup(self) -> bool:

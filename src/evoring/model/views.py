@@ -213,6 +213,7 @@ ObstacleKind = Literal[
     "done_early",
     "importing",
     "not_imported",
+    "left_out",
     "mixed_scores",
 ]
 

@@ -315,6 +315,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
     yield from _what_is_out_of_date(node)
     yield from node.watchdog.obstacles()
     yield from _mixed_scores(node)
+    yield from _left_out(node)
     if node.register.owes_imports:
         yield node.import_obstacle() if node.import_obstacle else IMPORTING
     if not node.register.finished:
@@ -327,6 +328,14 @@ def _mixed_scores(node: Node) -> Iterator[views.Obstacle]:
         yield MIXED_SCORES
     if flagged := node.ctx.flagged():
         yield views.Obstacle("mixed_scores", in_words(flagged), sorted({each.peer for each in flagged}), RESCORE)
+
+
+def _left_out(node: Node) -> Iterator[views.Obstacle]:
+    if ids := ", ".join(dict.fromkeys(id.hex() for _, id in node.register.run_state.imports.failed)):
+        message = f"The import has left out old results that fail when they are scored again. The best were {ids}."
+        fork = node.ctx.run.fork
+        where = f"`ring-{fork.run_id}` on each machine" if node.ctx.run.rescorings else "the old folders or the backup"
+        yield views.Obstacle("left_out", message, [], f"`evoring failures` says why. To keep them, keep {where}.")
 
 
 def _slow_peers(node: Node) -> Iterator[views.Obstacle]:

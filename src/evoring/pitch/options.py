@@ -24,6 +24,7 @@ class LogOptions(msgspec.Struct, frozen=True, kw_only=True):
     encoding: str | None = None
     # A run keeps the rules that it began with, so that its scores stay comparable. Those of 1 date from before 0.4.0,
     # and those of 2 from 0.4.0. Those of 3 leave out no row on a guess (journal/guesses-about-logs.md).
+    # Those of 4 also read compressed logs beside plain ones.
     reader: Annotated[int, Meta(ge=1, le=PITCH_READER)] = PITCH_READER
 
     def __post_init__(self) -> None:
@@ -42,6 +43,7 @@ class DataOptions(LogOptions, frozen=True, kw_only=True):
     test: tuple[str, ...] = ()
     # Written into a run file when it is made: what each flight has been used for (logs/splits.py).
     split: dict[str, Annotated[str, Meta(pattern=r"^(training|validation|test)( [0-9a-f]{1,8}| [0-9a-f]{64})*$")]] = {}
+    earlier_channels: tuple[str, ...] = ()  # likewise: of the run that it is a fork of, whose networks read them
     seed: Annotated[int, Meta(ge=0)] = 0  # of the generated flights
     flights: Annotated[int, Meta(ge=3, le=1000)] = 30  # how many to generate
 

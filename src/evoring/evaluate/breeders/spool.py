@@ -53,6 +53,17 @@ def read(folder: Path, is_known: Callable[[int], bool]) -> tuple[list[Answer], i
     return list(filter(None, answers)), running
 
 
+def has_running_calls(folder: Path) -> bool:
+    """Unlike `read`, it changes nothing."""
+    for path in folder.glob("*"):
+        with suppress(OSError), path.open("rb") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+    return False
+
+
 def answer_of(folder: Path, job: int) -> Answer | None:
     """Of a call that runs no more. The file of one that was cut off is deleted."""
     with suppress(OSError):

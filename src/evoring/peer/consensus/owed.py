@@ -16,6 +16,8 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import Message
 
+FAILED_NAMED = 5
+
 Start = tuple[int, int, int, int]  # a `Trace` of `island_replication/manifest.py`; the last number names a folder
 
 
@@ -43,6 +45,9 @@ class Imports(Message, frozen=True):
     earlier: Earlier = Earlier.UNKNOWN
     # The latest members after the most recoveries. A disk that a `recover` gave up may have a higher epoch than those.
     recovered: tuple[int, int, bytes] = (0, 0, b"")
+    failed: tuple[
+        tuple[float, bytes], ...
+    ] = ()  # the old score and the id of the best entries that no machine could score
 
     def merge(self, other: "Imports") -> "Imports":
         is_settled = self.is_settled or other.is_settled
@@ -59,6 +64,7 @@ class Imports(Message, frozen=True):
             max(self.largest, other.largest),
             max(self.earlier, other.earlier),
             max(self.recovered, other.recovered),
+            tuple(sorted({*self.failed, *other.failed}, reverse=True)[:FAILED_NAMED]),
         )
 
     @property

@@ -249,7 +249,8 @@ class Founding:
             )
         if request.ticket:
             config = first_config(ctx.run.peers, founders, ctx.rng.randrange(1, 1 << 32), ctx.run.fork.restores)
-            self._announce(replace(config, stop=as_received(ctx.run_file.stop)), founders)
+            settings = msgspec.json.decode(ctx.run_file.fork.settings)
+            self._announce(replace(config, stop=as_received(ctx.run_file.stop), settings=settings), founders)
         elif not (is_whole_roster or self._reports or self._seeds == [me.address]):
             return TicketOffer(
                 refusal="no peer at this one's join addresses has answered, and the run may have been started there; "

@@ -8,6 +8,7 @@ from evoring.model.errors import InvalidInput
 from evoring.pitch.data import generated
 from evoring.pitch.data.dataset import Dataset, Layout, measure
 from evoring.pitch.logs.cache import load_logs
+from evoring.pitch.logs.finding import passed_over
 from evoring.pitch.net.design import Task
 from evoring.pitch.options import DataOptions, hint
 
@@ -16,7 +17,7 @@ def load(options: DataOptions) -> Dataset:
     if options.data == "":
         raise InvalidInput("the option data is empty; name the logs, or leave it out to search on generated flights")
     data = load_logs(options) if options.data else _generate(options)
-    for reason in data.layout.left_out:
+    for reason in (*data.layout.left_out, *(passed_over(options.data, options.reader) if options.data else ())):
         print(f"evoring: leaving out {reason}", file=sys.stderr)
     for assumption in data.layout.assumptions:
         print(f"evoring: in {assumption}", file=sys.stderr)

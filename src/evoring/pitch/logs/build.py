@@ -18,7 +18,7 @@ def build(entry: Path, options: DataOptions) -> None:
     draft = entry.with_name("draft")  # the cache's lock is held, and a killed builder's draft is overwritten
     try:
         with tempfile.TemporaryFile(dir=entry.parent) as scratch, draft.open("w+b") as file:
-            survey = Survey(find_logs(options.data), options, scratch)
+            survey = Survey(find_logs(options.data, options.reader), options, scratch)
             survey.split_by_flight()
             cache.seal(file, survey.write(file).layout)
         draft.replace(entry)

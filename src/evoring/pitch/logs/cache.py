@@ -41,7 +41,7 @@ _TRAILER = struct.Struct("<QI")
 def load_logs(options: DataOptions) -> Dataset:
     require_pitch_extra("polars", "reading flight logs")
     order = msgspec.json.encode({name: getattr(options, name) for name in DataOptions.__struct_fields__})
-    stamps = [(os.fsencode(path.absolute()), _stamp(path)) for path in find_logs(options.data).values()]
+    stamps = [(os.fsencode(path.absolute()), _stamp(path)) for path in find_logs(options.data, options.reader).values()]
     name = hashlib.sha256(order + msgspec.msgpack.encode([VERSION, stamps])).hexdigest()[:32] + ".flights"
     with suppress(OSError, RuntimeError):  # a home that is full, read-only or unknown must not stop a run
         folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute() / "evoring"

@@ -311,6 +311,7 @@ class Survey:
                 self._changes.update(["columns in mixed units are no inputs"] if mixed & chosen else [])
                 chosen -= mixed
                 reasons |= dict.fromkeys(mixed, "has another unit in more than a tenth of the logs")
+            chosen |= alive.intersection(name.casefold() for name in self._options.earlier_channels)
             counting = Counter(name for flight in self.flights.values() for name in flight.counters)
             counters = {name for name in alive if 2 * counting[name] >= readable[name]}
             if chosen & counters:

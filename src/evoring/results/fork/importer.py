@@ -18,7 +18,7 @@ from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
 from evoring.peer.waiting import now, within
 from evoring.results.fork.intake import Intake
-from evoring.results.fork.part import MAY_PASS, Part, Source
+from evoring.results.fork.part import MAY_PASS, Part, Source, StillWritten
 from evoring.results.fork.reading import COUNTED, Reader
 from evoring.results.fork.reservation import reservation
 from evoring.results.fork.scoring import Scoring
@@ -181,6 +181,8 @@ class _Importer:
             intake.remember_the_absent()
             intake.progress[str(id)] = done
             await intake.save()
+        except StillWritten:
+            await asyncio.sleep(LOOK_AGAIN_S[0])
         except MAY_PASS as error:
             intake.log("import_waits", error=f"{where}: {error}")
             del self._parts[id]

@@ -33,6 +33,10 @@ PARTS_OF_A_BACKUP = 8
 MAY_PASS = (OSError, sqlite3.Error, InvalidInput, Unsure)  # the source may be on a file server that is away
 
 
+class StillWritten(Unsure):
+    """An old peer's breeders finish their calls after it has gone, and the answers are paid for."""
+
+
 class Item(NamedTuple):
     refs: tuple[bytes, ...]  # of each evaluation of one id, the best first
     homes: tuple[tuple[int, int], ...] = ()  # each old peer that had it as a member, and on which island

@@ -6,6 +6,9 @@ So the work is spread over the whole ring, even if only one machine can read the
 
 Owners change as peers join, leave or fail, so an owner asks its neighbours before it evaluates. If it still misses a
 verdict, that costs one more evaluation and never a result.
+
+A failure may be the machine's, as when it lacks a package. So it speaks only for that machine, and the reader goes on
+to others. A result that fails on all of them is left out, and the run state names it.
 """
 
 import asyncio
@@ -14,6 +17,8 @@ import itertools
 import sqlite3
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
+
+from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
@@ -28,6 +33,7 @@ WAITING = 32  # results that an owner holds beyond those at its evaluators
 POLL_S = 2.0
 LONGEST_PAUSE_S = 30.0
 COMMIT_DELAY_S = 0.1
+MACHINES = 3  # on which a result must fail
 NEIGHBOURS = (-2, -1, 1, 2)
 
 
@@ -41,6 +47,7 @@ class Stage(enum.IntEnum):
 class Verdict(Message, frozen=True):
     stage: Stage = Stage.UNKNOWN
     record: Record | None = None  # None if it has failed or is infeasible
+    has_failed: bool = False  # on the machine that answers
 
 
 class ScoreAgain(Request[Verdict], frozen=True):
@@ -48,6 +55,7 @@ class ScoreAgain(Request[Verdict], frozen=True):
     id: bytes
     old: tuple[Record, ...] = ()  # the result and its parents; without them it only asks
     is_probe: bool = False
+    tries: int = 2  # that must fail in a row
 
 
 class Scoring:
@@ -61,28 +69,42 @@ class Scoring:
         self._has_new_result = False
         intake.ctx.rpc.serve(ScoreAgain, self._on_score_again)
 
-    async def score(self, old: tuple[Record, ...], is_probe: bool = False) -> Record | None:
-        """Has an old result evaluated again, by its owner if possible.
+    async def score(self, old: tuple[Record, ...], is_probe: bool = False) -> Verdict:
+        """Has an old result evaluated again, by its owner if possible, and on other machines while it fails.
 
         Once the import has ended the other peers may be done, so a peer with a late folder evaluates it itself.
         """
-        ctx, id = self._ctx, old[0].id
-        while True:
+        ctx, failed_on = self._ctx, set[str]()
+        while len(failed_on) < MACHINES:
             await self._intake.await_a_turn()
-            owners = ctx.members.staying(ctx.members.position_of(id)) if self._intake.is_open else iter(())
-            for peer in [*itertools.islice(owners, 2), ctx.me]:
-                verdict = await self._ask(peer, ScoreAgain(id), old)
-                while verdict and verdict.stage < (Stage.UNSURE if is_probe else Stage.DONE):
-                    await self._intake.await_a_turn()
-                    sent = () if verdict.stage == Stage.BUSY else old
-                    verdict = await self._ask(peer, ScoreAgain(id, sent, is_probe), old)
-                if verdict and verdict.record:
-                    with suppress(Unsure):
-                        async with at_hand(ctx, verdict.record):
-                            return verdict.record
-                    verdict = await self._evaluate(old, is_probe)  # a verdict does not keep its bundle
-                if verdict:
-                    return verdict.record
+            owners = ctx.members.staying(ctx.members.position_of(old[0].id)) if self._intake.is_open else iter(())
+            asked = itertools.islice((peer for peer in owners if self._machine_of(peer) not in failed_on), 2)
+            for peer in [*asked, *[ctx.me] * (self._machine_of(ctx.me) not in failed_on)]:
+                if verdict := await self._verdict_of(peer, ScoreAgain(old[0].id, old, is_probe, 1 if failed_on else 2)):
+                    if not verdict.has_failed:
+                        return verdict
+                    failed_on.add(self._machine_of(peer))
+                    break
+            else:
+                break
+        return Verdict(Stage.DONE, has_failed=True)
+
+    async def _verdict_of(self, peer: int, request: ScoreAgain) -> Verdict | None:
+        """None if that peer does not answer."""
+        old = request.old
+        verdict = await self._ask(peer, ScoreAgain(request.id), old)
+        while verdict and verdict.stage < (Stage.UNSURE if request.is_probe else Stage.DONE):
+            await self._intake.await_a_turn()
+            verdict = await self._ask(peer, replace(request, old=()) if verdict.stage == Stage.BUSY else request, old)
+        if verdict and verdict.record:
+            with suppress(Unsure):
+                async with at_hand(self._ctx, verdict.record):
+                    return verdict
+            return await self._evaluate(request)  # a verdict does not keep its bundle
+        return verdict
+
+    def _machine_of(self, peer: int) -> str:
+        return member.place.host if (member := self._ctx.config.by_id.get(peer)) else ""
 
     async def forget(self) -> None:
         """Gives the verdicts' room back."""
@@ -128,7 +150,7 @@ class Scoring:
         timeout_s = transfer_timeout_s(len(request.old[0].body))
         asked = filter(members.is_alive, sorted(near - {members.me}))
         for reply in [self._ctx.rpc.call(peer, ScoreAgain(request.id), timeout_s) for peer in asked]:
-            if (known := await reply) and known.stage == Stage.DONE:
+            if (known := await reply) and known.stage == Stage.DONE and not known.has_failed:
                 return known
         if (verdict := await self._fetch_and_evaluate(request)).stage == Stage.DONE:
             await self._ctx.store.put(PREFIX + request.id.hex(), verdict, COMMIT_DELAY_S)
@@ -143,13 +165,13 @@ class Scoring:
             except Unsure:
                 await asyncio.sleep(POLL_S)
                 return Verdict()
-            return await self._evaluate(request.old, request.is_probe)
+            return await self._evaluate(request)
 
-    async def _evaluate(self, old: tuple[Record, ...], is_probe: bool) -> Verdict:
-        """The data may be away. So a result has failed only if it does so twice in a row while others evaluate."""
+    async def _evaluate(self, request: ScoreAgain) -> Verdict:
+        """The data may be away. So a result has failed only if it does so while others evaluate."""
+        old, is_probe, failures = request.old, request.is_probe, 0
         self._intake.scored_here.add(old[0].id)
-        failures = 0
-        while failures < 2:
+        while failures < request.tries:
             async with self._evaluators:
                 found = await self._intake.evaluate(old[0].id, old[0].open().structure, old)
                 if isinstance(found, Record) or found.infeasible:
@@ -162,7 +184,7 @@ class Scoring:
                 if not self._can_tell_an_outage:
                     await self._pause(found.error, next(self._waits))
                     self._has_new_result = await self._evaluation_works(with_new=True)  # the budget may be spent
-        return Verdict(Stage.UNSURE if is_probe else Stage.DONE)
+        return Verdict(Stage.UNSURE) if is_probe else Verdict(Stage.DONE, has_failed=True)
 
     @property
     def _can_tell_an_outage(self) -> bool:

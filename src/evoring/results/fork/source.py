@@ -9,14 +9,15 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, nullco
 from pathlib import Path
 from typing import TypeVar
 
-from evoring.host.folder import DATABASE, id_in
+from evoring.evaluate.breeders.spool import has_running_calls
+from evoring.host.folder import CALLS, DATABASE, id_in
 from evoring.launch.folder import RingFolder
 from evoring.model.search import Run
 from evoring.peer.ports import Ports
 from evoring.results.backup.folder import SEALS, Backup, read_contents
 from evoring.results.fork import folders, given
 from evoring.results.fork.importer import begin_importing
-from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
+from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part, StillWritten
 from evoring.results.seal.folders import Folders
 
 T = TypeVar("T")
@@ -46,6 +47,8 @@ def opened(run: Run, id: int, paths: list[Path]) -> Iterator[Part]:
     with ExitStack() as held:
         for path in paths:
             held.enter_context(folders.at_rest(path))
+            if has_running_calls(path / CALLS):
+                raise StillWritten(f"calls of `breed` are still under way in {path}")
         source = held.enter_context(Folders(folders.run_before(run), paths, is_strict=True))
         yield Part(source, run.fork, id, source.merge, _gathered_with(run, id, paths[0].parent, source.seal.members))
 
