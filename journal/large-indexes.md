@@ -70,4 +70,4 @@ On an idle machine of 32 cores, with three rings at a time and three runs of eac
 ## Checking a large backup
 
 A repeated backup hashed every file, which for three weeks of history is 150 GB. Beyond 2 GB it now hashes the files that were written or touched since the last one began, and one part of the rest, of at most 64.
-The price is that silent damage may wait for 64 backups. A pack is hashed before its records move into a new one, whose hash would otherwise vouch for the damage. No backup of that size was timed.
+The price is that silent damage may wait for 64 backups. A pack is hashed before its records move into a new one, whose hash would otherwise vouch for the damage. No backup of that size was timed. This [was taken back](bugs/backups-vouch-for-unchecked-files.md).

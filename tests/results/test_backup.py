@@ -8,8 +8,10 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.errors import Conflict, InvalidInput
-from evoring.model.search import Fork
+from evoring.cli import backup as command
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import Conflict, InvalidInput, Unsure
+from evoring.model.search import Fork, ProblemSettings
 from evoring.peer.consensus import stored
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
@@ -56,10 +58,8 @@ def test_a_second_one_mends_a_damaged_pack(tmp_path):
 
 @pytest.fixture
 def large(tmp_path, monkeypatch):
-    """A backup of many packs, which counts as large, and has read back what it wrote."""
+    """A backup of many packs, which has read back what it wrote."""
     monkeypatch.setattr(writer, "PACK_BYTES", 100)
-    monkeypatch.setattr(folder, "SCRUB_BYTES", 1)
-    monkeypatch.setattr(folder, "MOST_SCRUB_PARTS", 8)
     run = hill_ring(tmp_path, [[hill(x) for x in range(40)]])
     for _ in range(2):
         back_up(run, tmp_path)
@@ -81,14 +81,22 @@ def test_a_large_one_checks_at_once_what_was_touched_or_removed(tmp_path, large)
     assert not Backup.open(tmp_path / "backup").damaged()
 
 
-def test_a_large_one_finds_all_silent_damage_in_turns(tmp_path, large, monkeypatch):
+def test_a_large_one_finds_all_silent_damage_at_once(tmp_path, large, monkeypatch):
     run, packs = large
     for pack in packs:
         flip_a_bit(pack)
     hide_changes(monkeypatch)
-    found = [len(back_up(run, tmp_path).damaged) for _ in range(8)]
-    assert sum(found) == len(packs) > 2 * max(found)
+    monkeypatch.setattr(folder, "SCRUB_BYTES", 1, raising=False)  # the size from which only a part was once checked
+    assert len(back_up(run, tmp_path).damaged) == len(packs)
     assert not Backup.open(tmp_path / "backup").damaged()
+
+
+def test_one_of_a_call_is_incomplete_without_the_record_of_what_the_function_reads(tmp_path, monkeypatch):
+    hill_ring(tmp_path, [ENTRIES])
+    monkeypatch.setattr(ProblemSettings, "is_a_call", True)
+    disks = tuple(RingFolder(tmp_path / "ring").all_data())
+    with pytest.raises(Unsure, match="lacks the record"):
+        command.backup(str(tmp_path / "ring/run.toml"), out=tmp_path / "backup", data=disks)
 
 
 def test_silent_damage_is_not_written_into_a_new_pack(tmp_path, large, monkeypatch):

@@ -37,7 +37,8 @@ def ring():
     ring = MagicMock()
     ring.__enter__.return_value = ring.bind.return_value = ring
     settings = {"problem.timeout_s": 60, "fork.without": [3]}
-    counts = {"evaluations": 9, "leaders": 9, "evaluations_per_minute": 0, "archive_entries": 9}
+    counts = {"evaluations": 9, "leaders": 9, "evaluations_per_minute": 0, "copies": 1}
+    ring.this_peer.return_value.archive_entries = 9
     ring.status.return_value = Mock(obstacles=[], members=[0], stop=LOWERED, settings=settings, **counts)
     ring.ring.return_value.members = [Mock(id=0, host="10.0.0.1", http="10.0.0.1:8000", up=True, retired=False)]
     return ring
@@ -71,6 +72,11 @@ def test_a_fleet_signs_the_word_for_joined_machines_and_names_those_that_stay_be
     with pytest.raises(Unsure, match="peer 0 did not come yet"):
         rescore.rescore_fleet(folder, None, None)
     assert succession.latest(old).run_id == folder.load_run().run_id != old.run_id
+
+
+def test_the_cost_counts_the_archive():
+    status = Mock(members=range(6), copies=3, leaders=50, evaluations=10**6, evaluations_per_minute=0)
+    assert "about 1,060 evaluations" in rescore._cost(status, 500, Mock(islands=Mock(count=1, population=10)), None)
 
 
 def test_a_machine_follows_only_with_the_new_inputs(project):

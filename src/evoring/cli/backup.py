@@ -27,6 +27,10 @@ from evoring.results.seal.seal import Sealed
 from evoring.system.terminal import print_json, say, warn
 
 PATIENCE_S = 60.0
+NO_RECORD = (
+    "it lacks the record of which files the function reads. Take it with the --dir of the call of `minimize`, or "
+    "while that machine's peers are up"
+)
 YOUNG_OBJECTS = 1_000_000  # a seal of 100,000 leaders is millions of tuples, and has no cycles
 
 
@@ -66,7 +70,9 @@ def backup(
             for baseline in _baselines(run, run_file, target, data, source):
                 writer.add_baseline(baseline)
         if run.problem.is_a_call:
-            writer.add_call(_files_of_the_call(run_file, target, data, source))
+            writer.add_call(files := _files_of_the_call(run_file, target, data, source))
+            is_the_calls_own = target.dir and not (target.at or RingFolder(target.dir).launched.exists())
+            lacks += [NO_RECORD] * (not (files or is_the_calls_own))
         seal = writer.commit(seal, lacks).seal
     entries, evaluations = len(seal.scores(seal.entries())), seal.progress.totals.evaluations
     if json:

@@ -193,7 +193,7 @@ def _next_run(
     run = replace(run, secret=old.secret, api_token=old.api_token, certificate=old.certificate, run_id=_id_after(old))
     if top and len(best) == top:
         run = replace(run, fork=replace(run.fork, drop_below=best[-1].fitness * old.problem.sign))
-    say(_cost(status, old, top if run.fork.drop_below is not None else None))
+    say(_cost(status, ring.this_peer().archive_entries, old, top if run.fork.drop_below is not None else None))
     return run
 
 
@@ -202,9 +202,11 @@ def _id_after(old: Run) -> str:
     return f"{old.run_id.partition('.')[0]}.{old.rescorings + 1}.{secrets.token_hex(4)}"
 
 
-def _cost(status: Status, old: Run, top: int | None) -> str:
+def _cost(status: Status, held: int, old: Run, top: int | None) -> str:
+    """One peer has `held` so many entries, and the others about as many."""
+    entries = max(status.leaders, held * len(status.members) // max(1, status.copies))
     members = len(status.members) * old.islands.count * old.islands.population
-    count = top or min(status.evaluations, members + status.leaders)
+    count = top or min(status.evaluations, members + entries)
     rate = status.evaluations_per_minute
     time = f", or {words.duration(60 * count / rate)} at the present speed" if rate else ""
     which = (

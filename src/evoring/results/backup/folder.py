@@ -13,11 +13,10 @@ A seal is replaced by a rename. So a backup that is killed, or finds the disk fu
 """
 
 import fcntl
+import glob
 import hashlib
-import math
 import os
 import tempfile
-import zlib
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -31,7 +30,7 @@ from evoring.host.absence import exists
 from evoring.host.folder import FUNCTION
 from evoring.migrate.backups import files_outside_the_seal
 from evoring.model.errors import Conflict, InvalidInput, NotFound, cannot_read
-from evoring.model.files import load_run_as_written
+from evoring.model.files import load_run_as_written, with_directory
 from evoring.model.history import SEGMENT, Store
 from evoring.model.record import Bundle, Record
 from evoring.model.search import Fork, Run
@@ -45,7 +44,7 @@ T = TypeVar("T")
 COPY, FILES = ".copy", "files"
 SEALS = [name + suffix for name in (WHOLE, INCOMPLETE) for suffix in ("", COPY)]
 THREADS = 8
-SCRUB_BYTES, MOST_SCRUB_PARTS = 2e9, 64
+
 TAKE_WHAT_IS_LEFT = "`evoring restore --partial` goes on from what is left"
 _DIGEST_BYTES = 32
 
@@ -131,10 +130,13 @@ class Backup:
         return backup
 
     def load_run(self) -> Run:
-        """The run that was backed up, with placeholders for its keys."""
+        """The run that was backed up, with placeholders for its keys. Flight logs may be in the current folder."""
         with tempfile.TemporaryDirectory() as scratch:
             (file := Path(scratch, "run.toml")).write_bytes(self.contents.run_file)
-            return replace(load_run_as_written(file), folder=os.path.abspath(self.path), copied_from=())
+            run = replace(load_run_as_written(file), folder=os.path.abspath(self.path), copied_from=())
+        logs = run.problem.options.get("data", ()) if run.problem.is_pitch else ()
+        are_here = logs and all(map(glob.glob, [logs] if isinstance(logs, str) else logs))
+        return with_directory(run, os.getcwd()) if are_here and not os.path.isdir(run.problem.directory) else run
 
     def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
         places = self.contents.places
@@ -171,7 +173,7 @@ class Backup:
         """Each block of a segment has a checksum of its own, so damage costs only that block."""
         return self.file(self.contents.history[name], may_be_damaged=name.endswith(SEGMENT))
 
-    def damaged(self, in_turns: bool = False) -> dict[str, str]:
+    def damaged(self) -> dict[str, str]:
         """Reads every pack and file. Gives those that do not have their hash, each with a sentence that says so."""
 
         def is_intact(name: str) -> bool:
@@ -186,30 +188,8 @@ class Backup:
         bundles = {place_of(each): each for each in self.contents.bundles.values()}
         names = sorted({*self.contents.paths(), *self.contents.snapshot})
         with ThreadPoolExecutor(THREADS) as threads:
-            names = self._due_for_a_check(names, threads) if in_turns else names
             verdicts = zip(names, threads.map(is_intact, names), strict=True)
             return {name: _damage(self.path / name) for name, verdict in verdicts if not verdict}
-
-    def _due_for_a_check(self, names: list[str], threads: ThreadPoolExecutor) -> list[str]:
-        """Those that were written or touched since this backup began, and a part of the rest, as damage may be silent.
-
-        The count of parts is a power of two, so that no file misses its turn as the folder grows.
-        """
-
-        def look(some: list[str]) -> list[tuple[str, int, float]]:
-            found = []
-            for name in some:
-                try:
-                    found.append((name, (stat := os.stat(f"{self.path}/{name}")).st_size, stat.st_ctime))
-                except OSError:
-                    found.append((name, 0, math.inf))
-            return found
-
-        files = [each for some in threads.map(look, (names[at::THREADS] for at in range(THREADS))) for each in some]
-        parts = min(1 << int(sum(size for _, size, _ in files) // SCRUB_BYTES).bit_length(), MOST_SCRUB_PARTS)
-        sealed = (seal.stat().st_mtime for name in SEALS if (seal := self.path / name).exists())
-        since, turn = min([self.contents.began, *sealed]), self.contents.serial % parts  # the volume's clock may lag
-        return sorted(name for name, _, at in files if at >= since or zlib.crc32(name.encode()) % parts == turn)
 
     @contextmanager
     def _unless_missing(self, path: Path) -> Iterator[None]:

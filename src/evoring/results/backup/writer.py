@@ -104,8 +104,8 @@ class Writer:
         self._unwritten_bytes = 0
         self._threads, self._writes = threads, deque[Future[None]]()
         self._lock = threading.Lock()
-        for backup in (backups := _backups_of(run, path, place)):
-            self._reuse(backup, backup.damaged(in_turns=len(backups) == 1))  # two would check different files
+        for backup in _backups_of(run, path, place):
+            self._reuse(backup, backup.damaged())
 
     def __contains__(self, ref: object) -> bool:
         return ref in self._snapshots
@@ -254,18 +254,10 @@ class Writer:
         for pack, _, length in map(self._places.__getitem__, placed):
             used[pack] += length
         sparse = {each for each in used if used[each] < LEAST_USED_SHARE * (self._path / PACKS / each).stat().st_size}
-        sparse = set(filter(self._is_intact, sparse))
         for (pack, offset, length), ref in sorted((self._places[ref], ref) for ref in placed):
             if pack in sparse:
                 with (self._path / PACKS / pack).open("rb", buffering=0) as file:
                     self._add(ref, os.pread(file.fileno(), length, offset), self._snapshots[ref])
-
-    def _is_intact(self, pack: str) -> bool:
-        """A new pack's hash would hide its damage. It is touched, so that the next backup checks and replaces it."""
-        if hashlib.sha256((path := self._path / PACKS / pack).read_bytes()).hexdigest() == pack:
-            return True
-        path.touch()
-        return False
 
     def _put(self, folder: str, parts: Iterable[bytes], name: str = "") -> str:
         hashed, size = hashlib.sha256(), 0

@@ -95,7 +95,7 @@ class Reader:
             async with self._with_bundles(part, listed) as probe:
                 if probe[:1] != listed[:1]:
                     continue
-                found = (await self._scoring.score(probe, is_probe=True)).record
+                found = await self._scoring.score(probe, is_probe=True)
             code = _code(found or probe[0])
             if found is None or not (problem.noisy or _agree(found, probe[0], problem.tolerance)):
                 should_repeat = len(probe) > len(probe[0].open().parents) and code == _code(probe[0])
@@ -143,12 +143,12 @@ class Reader:
     async def _add(self, part: Part, item: Item, record: Record) -> None:
         async def rescore() -> Record | None:
             async with self._with_bundles(part, await self._source.call(lambda: part.with_parents(old))) as family:
-                verdict = await self._scoring.score(family)
-            self._counts["rescored"] += verdict.record is not None
-            if verdict.has_failed and not item.is_only_a_member:
+                scored = await self._scoring.score(family)
+            self._counts["rescored"] += scored is not None
+            if scored is None and old.id in self._scoring.failed and not item.is_only_a_member:
                 self._intake.log("import_failed", id=old.id.hex(), fitness=old.fitness)
                 self._intake.note(Imports(failed=((old.fitness * part.seal.sign, old.id),)))
-            return verdict.record
+            return scored
 
         is_alike = (record.snapshot, _code(record)) == (self._run.snapshot, self._codes.get(part.id))
         is_kept = self._may_keep(part) and bool(is_alike or self._run.fork.restores) and not part.is_doubted(record)

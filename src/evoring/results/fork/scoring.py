@@ -61,6 +61,7 @@ class ScoreAgain(Request[Verdict], frozen=True):
 class Scoring:
     def __init__(self, intake: Intake, evaluation_works: Callable[..., Awaitable[bool]]) -> None:
         self.is_failing = False
+        self.failed: set[bytes] = set()  # on every machine that was tried. Any other without a record is infeasible
         self._intake, self._ctx = intake, intake.ctx
         self._evaluation_works = evaluation_works
         self._under_way: dict[bytes, asyncio.Task[Verdict]] = {}
@@ -69,7 +70,7 @@ class Scoring:
         self._has_new_result = False
         intake.ctx.rpc.serve(ScoreAgain, self._on_score_again)
 
-    async def score(self, old: tuple[Record, ...], is_probe: bool = False) -> Verdict:
+    async def score(self, old: tuple[Record, ...], is_probe: bool = False) -> Record | None:
         """Has an old result evaluated again, by its owner if possible, and on other machines while it fails.
 
         Once the import has ended the other peers may be done, so a peer with a late folder evaluates it itself.
@@ -82,12 +83,13 @@ class Scoring:
             for peer in [*asked, *[ctx.me] * (self._machine_of(ctx.me) not in failed_on)]:
                 if verdict := await self._verdict_of(peer, ScoreAgain(old[0].id, old, is_probe, 1 if failed_on else 2)):
                     if not verdict.has_failed:
-                        return verdict
+                        return verdict.record
                     failed_on.add(self._machine_of(peer))
                     break
             else:
                 break
-        return Verdict(Stage.DONE, has_failed=True)
+        self.failed.add(old[0].id)
+        return None
 
     async def _verdict_of(self, peer: int, request: ScoreAgain) -> Verdict | None:
         """None if that peer does not answer."""
