@@ -23,7 +23,7 @@ The search now runs on those heartbeats too ([test](../tests/peer/test_lost_entr
 | Up to 20 a second | Over 90 | 4.0 |
 | `three-neighbours` | 15 to 18; 15.6 with 0.5.0 | 5.2, and it passes |
 
-**Still open:** an overloaded holder of the token does not search either, and `status` hides `unfound_entries` once every member is up. So the first record went from 22 unfound to no count at all, and then to 13 lost. In the simulator that gap was 0.1 s when idle, and lasted as long as the overload ([test](../tests/known_issues/test_lost_count.py)).
+**Still open:** an overloaded holder of the token does not search either, and `status` hides `unfound_entries` once every member is up. So the first record went from 22 unfound to no count at all, and then to 13 lost. In the simulator that gap was 0.1 s when idle, and lasted as long as the overload ([test](../tests/peer/test_late_counts.py)).
 To show the old count meanwhile would bring back [a false alarm](catalogue.md#unfound-is-not-lost).
 
 ## Too few exact ranks

@@ -349,9 +349,10 @@ class Client:
         members = sorted(self._of(run_id, self.ring(member=True)).members, key=lambda each: each.id)
         counts = {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in members}
         stores = [self._history_of(each.id) for each in members]
+        forgotten = {each.id: each.forgotten_evaluations for each in members}
         if run_id != self.run.run_id:
-            return History(stores, counts, total)
-        return History(stores, counts, total, self.run.format_at_init, self.run.fork.restores)
+            return History(stores, counts, total, forgotten=forgotten)
+        return History(stores, counts, total, self.run.format_at_init, self.run.fork.restores, forgotten)
 
     def _history_of(self, peer: int) -> Store:
         path, run_id = f"/v1/peers/{peer}/history", self.run_id

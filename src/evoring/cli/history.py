@@ -57,7 +57,8 @@ def history(
         print_json({"path": str(out), "rows": found.rows, "missing": found.missing, "notes": notes})
     else:
         missing = f"{found.missing:,} are missing" if found.missing else "none is known to be missing"
-        say(f"Wrote {out}: {found.rows:,} evaluations; {missing}.")
+        others = f" and {found.rows - found.evaluations:,} other rows" * (found.rows > found.evaluations)
+        say(f"Wrote {out}: {found.evaluations:,} evaluations{others}; {missing}.")
     for note in notes:
         warn(note)
 

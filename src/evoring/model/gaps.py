@@ -5,6 +5,7 @@ But a count always stands for the first so many evaluations of each of some sess
 Rows that name no session, and those of sessions that no descent places, can only be counted by their numbers.
 """
 
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -57,8 +58,11 @@ class Coverage:
         """How many come before the first row."""
         return min([count.evaluations + 1, *(first for spans in self._numbers.values() for first, _ in spans)]) - 1
 
-    def missing(self, count: Count) -> int:
-        return count.evaluations - self.covered(count) + self.undone_without_rows(count)
+    def missing(self, count: Count, forgotten: int = 0) -> int:
+        """`forgotten` are the evaluations of lost states, which the ring counts beside these."""
+        covered, sessions = self.covered(count), (*self._places.values(), self._numbers.get(NO_SESSION, []))
+        beside = max(0, sum(_covered(spans, sys.maxsize) for spans in sessions) - covered)
+        return count.evaluations - covered + max(self.undone_without_rows(count), forgotten - beside)
 
     def covered(self, count: Count) -> int:
         """How many of these evaluations have a row."""

@@ -61,11 +61,13 @@ class History:
         total: int,
         format_at_init: int = 0,
         restored: Restored | None = None,
+        forgotten: Mapping[int, int] | None = None,
     ) -> None:
-        """`counts` are the members' evaluations. `total` includes those of peers that have left."""
+        """`counts` are the members' evaluations. `total` includes the `forgotten` and those of former members."""
+        self._forgotten = forgotten or {}
         self._or_never_kept = history_never_kept(format_at_init)
         self._restored_until_ms = restored.history_until_ms if restored else -1
-        self.rows = self.missing = 0
+        self.rows = self.evaluations = self.missing = 0  # some rows are of checks, of breeding or of an old run
         self.notes: list[str] = []
         self.stores, self._counts, self._total = list(stores), counts, total
 
@@ -74,7 +76,7 @@ class History:
             yield from batch
 
     def batches(self) -> Iterator[list[Evaluation]]:
-        self.rows, self.missing, self.notes = 0, 0, []
+        self.rows, self.evaluations, self.missing, self.notes = 0, 0, 0, []
         holders, _, silent = files = catalogue(self.stores)
         if silent:
             self.notes.append(f"could not read {_some(silent)}")
@@ -106,6 +108,7 @@ class History:
                 numbers[key := (row.peer, row.session)].append(row.number)
                 places[key].append(row.place)
             yield batch
+        self.evaluations += sum(map(len, numbers.values()))
         for peer, session in numbers:
             own = coverage[self._writer(name, peer)]
             own.add_rows(session, numbers[peer, session], places[peer, session])
@@ -118,10 +121,11 @@ class History:
         gaps: dict[str, dict[int, int]] = defaultdict(dict)
         for peer, count in self._counts.items():
             own = coverage.get(peer) or Coverage()
-            missing, lost = own.missing(count), "were lost with a crash or a failing disk"
+            forgotten = self._forgotten.get(peer, 0)
+            missing, lost = own.missing(count, forgotten), "were lost with a crash or a failing disk"
             if peer in rotated:
                 own.add_rotated(rotated[peer])
-                gaps["were rotated away"][peer] = gone = max(0, missing - own.missing(count))
+                gaps["were rotated away"][peer] = gone = max(0, missing - own.missing(count, forgotten))
                 lost = "were rotated away, or lost with a crash or a failing disk"  # a mark may be lost too
             else:  # a crash before a peer's first write leaves the same files as the loss of its disk
                 unread = f"are on a disk that was wiped, replaced or not read{self._or_never_kept}"
@@ -133,7 +137,9 @@ class History:
                 self.missing += rows
                 self.notes.append(f"{rows:,} rows {reason}: {_some([f'peer {p}' for p in by_peer if by_peer[p]])}")
         former = [(each, each.last_count()) for peer, each in coverage.items() if peer not in self._counts]
-        credited = self._total - sum(each.evaluations for each in self._counts.values())
+        credited = self._total - sum(
+            each.evaluations + self._forgotten.get(peer, 0) for peer, each in self._counts.items()
+        )
         rows = max(0, credited - sum(each.covered(count) + each.covered_beside(count) for each, count in former))
         if rows := rows + sum(each.undone_without_rows(count) for each, count in former):
             self.missing += rows

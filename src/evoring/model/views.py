@@ -378,6 +378,7 @@ class Member(View, frozen=True):
     rack: str = ""
     source: Literal["disk", "copy"] | None = None  # of the state that its last start restored
     recent_goodput: float | None = None
+    forgotten_evaluations: int = 0  # of its lost states, which the ring counts beside its `evaluations`
 
 
 class Lost(View, frozen=True):

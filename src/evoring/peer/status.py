@@ -128,7 +128,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         in_flight=tuple(sorted(signs.in_flight, key=lambda each: -each.step)),
         counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
         lost_entries=len(node.catalogue.lost),
-        unfound_entries=_unfound(node),
+        unfound_entries=len(node.catalogue.unfound),
         zones=zone_status.zones(ctx),
         lost_zone=zone_status.lost_zone(ctx),
         restarts=views.Restarts(outcomes, total.recovered, total.lost, signs.lost_state_at or None),
@@ -194,6 +194,7 @@ def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Rin
             session_evaluations=row.made if row else 0,
             source=row.source if row else None,
             recent_goodput=goodput.shares(row.recent)[0] if row and members.is_alive(peer) else None,
+            forgotten_evaluations=row.forgotten if row else 0,
         )
 
     history = [
@@ -308,7 +309,8 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         else:
             message = f"The leaderboard has {best}. The next were dropped before it was given more room."
             yield views.Obstacle("refilling", message, [], "Wait. It fills as results above the floor are found.")
-    if node.leader_poll.outcome.missing:
+    polled = node.leader_poll.outcome  # out of date, if it lacks the answers of peers that are back
+    if polled.missing and polled.silent <= len(config.everyone - (members.up - members.unpolled)):
         message = "No peer in reach has the weights of some leaders, so `top` is exact only above them."
         remedy = "Start their holders with their disks. If those are gone, wait for better results to replace them."
         yield views.Obstacle("lost_leaders", message, [], remedy)
@@ -371,15 +373,14 @@ def _lost_entries(node: Node) -> Iterator[views.Obstacle]:
         message = f"No member has a copy of {lost:,} acknowledged {'entry' if lost == 1 else 'entries'}."
         remedy = "Start a peer on any folder that held them. If all are gone, submit them again, or restore a backup."
         yield views.Obstacle("lost_entries", message, [], remedy)
-    if unfound := _unfound(node):
-        message = f"No peer in reach has {unfound:,} acknowledged {'entry' if unfound == 1 else 'entries'}."
-        remedy = "Start the peers that are down, which may have copies. Retire those that are gone for good."
-        yield views.Obstacle("unfound_entries", message, list(node.register.unretired - node.ctx.members.up), remedy)
-
-
-def _unfound(node: Node) -> int:
-    """A verdict from before the last member came back is out of date."""
-    return len(node.catalogue.unfound) if node.register.unretired - node.ctx.members.up else 0
+    if unfound := len(node.catalogue.unfound):
+        entries = f"{unfound:,} acknowledged {'entry' if unfound == 1 else 'entries'}"
+        if down := list(node.register.unretired - node.ctx.members.up):
+            remedy = "Start the peers that are down, which may have copies. Retire those that are gone for good."
+            yield views.Obstacle("unfound_entries", f"No peer in reach has {entries}.", down, remedy)
+        else:
+            message = f"It is not known yet whether the peers that have come back have {entries}."
+            yield views.Obstacle("unfound_entries", message, [], "Wait. They are being sought.")
 
 
 def _what_is_out_of_date(node: Node) -> Iterator[views.Obstacle]:

@@ -47,7 +47,7 @@ def history_of(run: Run, source: Sealed) -> History:
     """Until a restored ring evaluates, any counts are its backup's, and those are of former members."""
     made, restored = source.seal.progress, run.fork.restores
     counts = {} if restored and made.totals.evaluations == Totals(*restored.totals).evaluations else made.counts
-    return History(source.history(), counts, made.totals.evaluations, run.format_at_init, restored)
+    return History(source.history(), counts, made.totals.evaluations, run.format_at_init, restored, made.forgotten)
 
 
 def failures_of(source: Sealed) -> Failures:

@@ -39,6 +39,7 @@ from evoring.peer.rpc.scatter_gather import Query, ScatterGather
 from evoring.peer.waiting import now
 
 CHECK_EVERY_S = 4.0
+EXITS_S = 10.0  # after the finish, by when the peers that do not keep serving have gone
 PUBLISH_S = {True: 2.3, False: 2.7}  # by whether this peer gave the acknowledgement, so that one usually speaks for all
 KEYS_CHECKED_AT_ONCE = 1 << 16  # beyond one segment
 LABELS_ASKED_AT_ONCE = 500
@@ -104,7 +105,7 @@ class LossCounter:
         self._scatter = scatter
         self._catalogue = catalogue
         self._without_a_catalogue = without_a_catalogue
-        self._checked_at = -math.inf
+        self._checked_at, self._finished_at = -math.inf, math.inf
         self._compared: dict[Span, tuple[object, bool]] = {}  # what `doubts_own_segment` last looked at, and found
         self._searched = catalogue.verdict  # that `still_in` last looked at
         self._held_by_others: set[Label] = set()  # of the entries whose weights this peer has lost
@@ -163,13 +164,14 @@ class LossCounter:
             self._asked_at = -math.inf
 
     async def check(self, doubting: PeerSet) -> None:
-        """For the token's holder, with the members that doubt their segments. On a full core, the doubts wait."""
+        """For the token's holder, with the members that doubt their segments. A full core looks half as often."""
         ctx, catalogue, config = self._ctx, self._catalogue, self._ctx.config
         members, before = ctx.members, catalogue.verdict
-        # A smaller side lacks much, and so does a finished ring whose peers exit.
-        counts_the_unfound = members.margin >= 0 and not self._register.finished
+        self._finished_at = min(self._finished_at, now()) if self._register.finished else math.inf
+        # A smaller side lacks much, and so does a ring whose peers are exiting at its finish.
+        counts_the_unfound = members.margin >= 0 and not 0 <= now() - self._finished_at < EXITS_S
         may_lack_holders = counts_the_unfound and len(config.everyone - members.up) >= self._register.copies
-        is_due = now() - self._checked_at >= CHECK_EVERY_S and not ctx.health.is_overloaded
+        is_due = now() - self._checked_at >= CHECK_EVERY_S * (1 + ctx.health.is_overloaded)
         if not (is_due and (doubting or before.lost or before.unfound or may_lack_holders)):
             return
         if not (spans := [span for span in config.spans if self._is_in_doubt(span, doubting, may_lack_holders)]):

@@ -44,4 +44,5 @@ def progress_of(
         max([config.finished_after_s, *clocks]),
         latest(cause for table in tables for cause in table.causes),
         [Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign) for s in longest],
+        {peer: more for peer in counts if (more := totals[peer].evaluations - counts[peer].evaluations) > 0},
     )

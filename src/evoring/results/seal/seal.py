@@ -74,6 +74,7 @@ class Progress(msgspec.Struct, frozen=True):
     elapsed_s: float = 0.0
     causes: list[Cause] = []  # of the latest failures
     samples: list[Sample] = []
+    forgotten: dict[int, int] = {}  # by member: the evaluations of its lost states, which the totals include
 
 
 class Board(msgspec.Struct, frozen=True):
