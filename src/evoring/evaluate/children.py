@@ -3,8 +3,9 @@
 import functools
 import math
 import reprlib
-from collections.abc import Awaitable, Mapping
-from contextlib import suppress
+import time
+from collections.abc import Awaitable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import msgspec
@@ -19,9 +20,19 @@ LONGEST_REST_S = 3600.0
 
 
 class Unusable(InvalidInput):
-    """A child that has been paid for."""
+    """A child or a result that has been paid for."""
 
     cost = 0.0
+
+
+@contextmanager
+def paid_for(cost: float) -> Iterator[None]:
+    """If what it bought is refused, the cost counts all the same."""
+    try:
+        yield
+    except InvalidInput as error:
+        (unusable := Unusable(str(error))).cost = cost
+        raise unusable from None
 
 
 def named(made: object, fault: Exception | None) -> tuple[bytes, bytes, Receipt | None]:
@@ -29,12 +40,8 @@ def named(made: object, fault: Exception | None) -> tuple[bytes, bytes, Receipt 
     if fault:
         raise fault
     if isinstance(made, Child):
-        cost = checked_cost(made.cost)
-        try:
+        with paid_for(cost := checked_cost(made.cost)):
             return *named(made.structure, None)[:2], Receipt(cost, _notes(made.notes))
-        except InvalidInput as error:
-            (unusable := Unusable(str(error))).cost = cost
-            raise unusable from None
     id, encoded = structure_id(made), _encode(made)
     if len(encoded) > 2 * limits.STRUCTURE_BYTES:  # "1.0," takes twice the room of its canonical form
         raise InvalidInput(f"the structure takes {len(encoded)} bytes; the limit is {limits.STRUCTURE_BYTES}")
@@ -88,6 +95,10 @@ def rest_s(error: BaseException) -> float | None:
     with suppress(TypeError, ValueError):
         if not math.isnan(seconds := float(asked)):
             return min(max(seconds, 0.0), LONGEST_REST_S)
+    with suppress(TypeError, ValueError, OverflowError):
+        from email.utils import mktime_tz, parsedate_tz  # only a rate limit needs it
+
+        return min(max(mktime_tz(parsedate_tz(str(asked))) - time.time(), 0.0), LONGEST_REST_S)  # type: ignore[arg-type]
     return 0.0
 
 

@@ -257,6 +257,13 @@ def score(
 def checked(result: object, settings: ProblemSettings) -> Checked:
     if not isinstance(result, Result):
         raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
+    if result.cost is _PLAIN.cost:
+        return _checked(result, settings, 0.0)
+    with children.paid_for(cost := checked_cost(result.cost)):
+        return _checked(result, settings, cost)
+
+
+def _checked(result: Result, settings: ProblemSettings, cost: float) -> Checked:
     fitness, weights, metrics, traits = result.fitness, result.weights, result.metrics, None
     has_defaults = result.violation is _PLAIN.violation and result.niche is _PLAIN.niche
     if (
@@ -270,7 +277,6 @@ def checked(result: object, settings: ProblemSettings) -> Checked:
     if type(metrics) is not dict or metrics:
         metrics = _metrics(metrics)
     files = None if result.files is None else source_of(result.files, weights)
-    cost = 0.0 if result.cost is _PLAIN.cost else checked_cost(result.cost)
     return Checked(fitness + 0.0, weights, metrics, files, cost=cost, traits=traits)
 
 

@@ -269,7 +269,8 @@ class Node:
         )
         counts = self.progress, self.census, self.claims, state
         shares = Shares(ctx, scatter, *counts, self.breeder, lambda: self.termination.may_work())
-        self.breeder.affordable = shares.affordable
+        self.breeder.affordable, self.breeder.affords_a_submit = shares.affordable, shares.affords_a_submit
+        self.breeder.awaits_orphans = self._awaits_orphans
         self.termination: Termination = Termination(
             ctx,
             register,
@@ -372,9 +373,11 @@ class Node:
         self.termination.look()
 
     def _is_busy(self) -> bool:
+        return self.termination.is_busy() or self.promoter.is_busy or self._awaits_orphans()
+
+    def _awaits_orphans(self) -> bool:
         """A retired peer's state becomes an orphan only once a config has removed it."""
-        awaits_orphans = self.replica.has_orphans or self.register.unretired != self.ctx.config.everyone
-        return self.termination.is_busy() or self.promoter.is_busy or awaits_orphans
+        return self.replica.has_orphans or self.register.unretired != self.ctx.config.everyone
 
     def _on_heartbeat(self, heartbeat: Heartbeat | None) -> None:
         is_due = not self.census.can_wait
@@ -382,7 +385,7 @@ class Node:
         self.ctx.spawn(self.leader_poll.poll(heartbeat and replace(heartbeat, census=request)))
         if is_due and not request:
             self.ctx.spawn(self._take_stock())
-        elif not (is_due or self.ctx.health.is_crowded):  # readers may take every census. A full core has no time
+        elif not is_due:  # readers may take every census
             self.ctx.spawn(self._count_losses())
         self.ctx.spawn(self.termination.on_heartbeat())
         self.ctx.spawn(self.coordinator.on_heartbeat())

@@ -154,6 +154,7 @@ class Call(msgspec.Struct, frozen=True):
     elites: Parents
     failures: tuple[FailedChild, ...]
     timeout_s: float
+    price: float = 0.0  # of recent calls, at which one that times out is counted
 
 
 class Answer(msgspec.Struct, frozen=True):
@@ -165,6 +166,10 @@ class Answer(msgspec.Struct, frozen=True):
     bred: Bred | None = None
     failed: Failed | None = None  # otherwise
     is_last: bool = False  # the process that gave it should get no more calls
+
+    @property
+    def cost(self) -> float:
+        return self.failed.cost if self.failed else self.bred.receipts[self.job].cost if self.bred else 0.0
 
 
 class Details(msgspec.Struct, frozen=True, gc=False):

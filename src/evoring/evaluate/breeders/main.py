@@ -74,7 +74,7 @@ class Breeders:
         seconds, bred, failed, is_spent = time.monotonic() - began, None, None, not breeding.done()
         if is_spent:  # nothing can end a thread
             breeding.cancel()
-            failed = Failed(call.job, f"breeding timed out after {call.timeout_s:g} s", "", seconds)
+            failed = Failed(call.job, f"breeding timed out after {call.timeout_s:g} s", "", seconds, cost=call.price)
         elif isinstance(made := breeding.result(), BaseException):
             is_spent, (error, traceback) = made is self._problem, problem.describe(made)
             failed = Failed(

@@ -55,6 +55,8 @@ class Breeder:
         """`allowance()` is how many more evaluations may be made. `wake` is set when there may be room for more."""
         self.failures = failures
         self.affordable: Callable[[], float] = lambda: math.inf  # how many more children may be bred, for their cost
+        self.affords_a_submit: Callable[[], bool] = lambda: True
+        self.awaits_orphans: Callable[[], bool] = lambda: False
         self.slots = evaluator.slots
         self.submits = SubmitQueue(evaluator, state)
         self.takes_results = True  # those that it does not take stay in the spool, for the next process
@@ -84,7 +86,7 @@ class Breeder:
         self._outcomes = Outcomes(
             ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration, calls
         )
-        self.gains = self._outcomes.gains
+        self.gains, self._outcomes.has_only_retries = self._outcomes.gains, self._has_only_retries
         self.weights = Weights(
             ctx, evaluator, state, replicator.holders, self._take, self._held_back_share, lambda: self.begun
         )
@@ -124,18 +126,19 @@ class Breeder:
 
     @property
     def paid(self) -> int:
-        """The children that have been paid for, or are being. A restore may yet bring some, which counts as one."""
+        """The children that have been paid for, or are being. Those that a restore or an adoption may bring are one."""
         is_restored = self._ctx.run.fork.restores and self._ctx.run.stop.cost
         if is_restored and self._state.owes_imports():
             return 1
         if not (self.calls.most or self._state.cost or self.calls.are_running or is_restored):
             return 0
-        return len(self.calls.open) + self.calls.earlier + len(receipts_of(list(self._state.children.values())))
+        bred = receipts_of(list(self._state.children.values())).keys() | self._state.to_retry.paid
+        return len(self.calls.open) + self.calls.earlier + len(bred) or int(self.awaits_orphans())
 
     @property
     def under_way(self) -> tuple[int, int]:
-        """How many children are being bred, and how many have been."""
-        return len(self._breeding.jobs) + self.calls.earlier, len(self._state.children)
+        """How many children are being bred, and how many structures are yet to be evaluated."""
+        return len(self._breeding.jobs) + self.calls.earlier, len(self._state.children) + self.submitted
 
     @property
     def is_evaluating(self) -> bool:
@@ -185,7 +188,15 @@ class Breeder:
         return len(self._evaluating) < self._allowance_for_children()
 
     def _allowance_for_children(self) -> float:
-        return 0 if self._is_paused or self._rests or self.submits.waiting else self._allowance() - self.submitted
+        return 0 if self._is_paused or self._rests or self._submits_come_first else self._allowance() - self.submitted
+
+    @property
+    def _submits_come_first(self) -> bool:
+        """Those that `stop.cost` does not cover hold up no child, since that may be paid for already."""
+        return bool(self.submits.waiting) and self.affords_a_submit()
+
+    def _has_only_retries(self) -> bool:
+        return self._repeats.stuck or (bool(self._state.to_retry.paid) and self.affordable() <= 0)
 
     def _takes_work(self) -> bool:
         return self._is_running and not self._is_paused and self._allowance() > 0
@@ -261,7 +272,7 @@ class Breeder:
             Evaluate.one(self._state.new_number(), id, structure, parents, True, self._ctx.me), is_clients
         )
         self._begin_submits()
-        if self.submits.waiting:
+        if self._submits_come_first:
             self._withdraw_children()
         return outcome
 
@@ -270,7 +281,7 @@ class Breeder:
         self.submits.withdraw(id)
 
     def _begin_submits(self) -> None:
-        while self.submits.waiting and self.begun < self._allowance():
+        while self._submits_come_first and self.begun < self._allowance():
             self.submits.begin_next()
 
     def withdraw(self) -> None:
@@ -342,7 +353,7 @@ class Breeder:
     def _order_retries(self, room: float) -> list[Job]:
         """Each has an order to itself, as it may well fail again."""
         state, failures = self._state, self.failures
-        if self._repeats.stuck and not self._evaluating:
+        if not self._evaluating and self._has_only_retries():
             failures.retry(self._evaluator.works)
         if self._pace.batch and not failures.due:
             return []

@@ -87,7 +87,8 @@ class Breeding:
             self._state.prices.note_breeding([failure.cost])
             self._record(Child(bytes(ID_BYTES), b"null", order.parents[offset][:2], 0, 0, receipt=Receipt()), failure)
         if failure.rest_s is not None:
-            self._calls.rest(failure.rest_s)
+            if self._calls.rest(failure.rest_s):
+                self._failures.log(replace(failure, error=f"`breed` has been refused, and waits: {failure.error}"))
         elif failure.infeasible:
             self._repeats.note_repeat(islands[offset], at_random=not order.parents[offset], is_infeasible=True)
             if is_paid:

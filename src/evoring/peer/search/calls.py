@@ -11,6 +11,7 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 
+from evoring.model.costs import PER_UNIT, millionths
 from evoring.peer.context import Context
 from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.orders import Answer, Breed, Call, Failed, FailedChild, Parents
@@ -54,7 +55,7 @@ class Calls:
         self._seconds: deque[float] = deque(maxlen=TIMED)
         self._ended: deque[float] = deque(maxlen=TIMED)
         self._new_share = 1.0  # of recent answers
-        self._refusals = 0  # in a row
+        self._refusals, self._refused_since = 0, math.inf  # in a row
 
     @property
     def most(self) -> int:
@@ -113,7 +114,8 @@ class Calls:
         assert self._breeders
         (parents,), island = order.parents, self.open[order.job][0]
         failures, timeout_s = tuple(self._failures[max(island, OPEN)]), self._ctx.run.problem.timeout_s
-        self._breeders.submit(Call(order.job, order.seed, island, parents, self._elites(parents), failures, timeout_s))
+        elites, price = self._elites(parents), (self._state.prices.breeding or 0) / PER_UNIT
+        self._breeders.submit(Call(order.job, order.seed, island, parents, elites, failures, timeout_s, price))
 
     def _elites(self, parents: Parents) -> Parents:
         """Without niches, the other members of the front, or the best of each island."""
@@ -133,17 +135,22 @@ class Calls:
             self._failures[max(child.island, OPEN)].appendleft(failed)
 
     def note_children(self, bred: int, new: int) -> None:
-        self._refusals = 0
+        self._refusals, self._refused_since = 0, math.inf
         self._new_share += (new / bred - self._new_share) * min(1.0, bred / TIMED)
 
-    def rest(self, asked_s: float) -> None:
-        """The one that was refused does, while the others go on. If it was not told for how long, that grows."""
+    def rest(self, asked_s: float) -> bool:
+        """The one that was refused does, while the others go on. If it was not told for how long, that grows.
+
+        Gives True if the refusals last so long that people must be told.
+        """
+        self._refused_since = min(self._refused_since, now())
         ctx, self._refusals = self._ctx, self._refusals + 1
         if self._refusals == self.most or self._refusals == 1 > self.most:
             ctx.log("rate_limited", seconds=asked_s)
         rest_s = asked_s or min(2.0 ** min(self._refusals / (self.most or self._pace.slots), 10) / 2, LONGEST_REST_S)
         self.resting += 1
         ctx.spawn(self._end_rest(rest_s * (1 + ctx.rng.random() / 4)))
+        return now() + rest_s - self._refused_since >= LONGEST_REST_S
 
     async def _end_rest(self, after_s: float) -> None:
         await asyncio.sleep(after_s)
@@ -158,6 +165,7 @@ class Calls:
     async def _run(self, breeders: Breeders, take: Callable[[Sequence[Answer]], bool]) -> None:
         answered, answers = self._state.answered, await breeders.salvage()
         done, self._has_looked = [*answered], True
+        self._state.salvaged_cost += sum(millionths(each.cost) for each in answers if each.job not in answered)
         while True:
             new = [each for each in answers if each.job not in answered]
             self._seconds += [each.bred.seconds for each in new if each.bred]

@@ -5,7 +5,7 @@ Losers are taken in bulk. Only a result that may be kept, a failure or a submit 
 
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from evoring.model.errors import OUTSIDE
 from evoring.peer.context import Context
@@ -48,6 +48,7 @@ class Outcomes:
         self._passing_on = passing_on
         self._migration = migration
         self.gains = Gains(state, ctx.sign)
+        self.has_only_retries: Callable[[], bool] = lambda: False
         self._calls = calls
 
     def on_results(self, outputs: Iterable[Evaluated]) -> None:
@@ -127,7 +128,7 @@ class Outcomes:
         else:
             return
         id = order.ids[failure.job - order.job]
-        is_stuck = self._repeats.stuck and not self._passing_on.others_may_work
+        is_stuck = self.has_only_retries() and not self._passing_on.others_may_work
         failure = failures.with_patience(id, failure, child is not None, is_stuck)
         if was_made := failure.began and failure.error not in (WITHDRAWN, f"Infeasible: {OUTSIDE}"):
             state.count_failure(failure)

@@ -26,6 +26,7 @@ class _Pack:
     def __init__(self) -> None:
         self.retries: dict[bytes, Retry] = {}
         self.size_bytes = 0
+        self.paid: set[bytes] = set()
         self.record: Record | None = None  # until it changes
 
 
@@ -39,6 +40,11 @@ class Retries:
     def __iter__(self) -> Iterator[Retry]:
         return (retry for pack in self._packs for retry in pack.retries.values())
 
+    @property
+    def paid(self) -> set[bytes]:
+        """Those that have been paid for, and have had no outcome. They are never dropped for room."""
+        return {id for pack in self._packs for id in pack.paid}
+
     def add(self, waiting: Waiting, retries: int) -> None:
         """Its parents are not kept. Of two accounts of one structure, that with more retries holds."""
         retries = retries if (before := self.pop(waiting.id)) is None else max(retries, before)
@@ -51,8 +57,11 @@ class Retries:
             retries,
         )
         pack.size_bytes, pack.record = pack.size_bytes + len(waiting.structure) + OVERHEAD_BYTES, None
-        while sum(each.size_bytes for each in self._packs[1:]) >= KEPT_BYTES:
-            del self._packs[0]
+        if receipt:
+            pack.paid.add(waiting.id)
+        unpaid = [each for each in self._packs if not each.paid]
+        while sum(each.size_bytes for each in unpaid[1:]) >= KEPT_BYTES:
+            self._packs.remove(unpaid.pop(0))
 
     def among(self, ids: Collection[bytes]) -> set[bytes]:
         return {id for pack in self._packs for id in pack.retries.keys() & ids}
@@ -64,6 +73,7 @@ class Retries:
         """Its retries so far, if it is here."""
         for pack in self._packs:
             if retry := pack.retries.pop(id, None):
+                pack.paid.discard(id)
                 pack.size_bytes, pack.record = pack.size_bytes - len(retry[0].structure) - OVERHEAD_BYTES, None
                 if not pack.retries:
                     self._packs.remove(pack)

@@ -78,7 +78,8 @@ class State:
         self.evaluations = 0
         self.forgotten = 0  # evaluations of a state that is lost. The ring still counts them
         self.made = 0  # in this session
-        self.cost = self.forgotten_cost = 0  # in millionths
+        self.cost = self._announced_cost = 0  # in millionths
+        self.salvaged_cost = 0  # of the answers that earlier sessions left, and may have announced
         self.prices = Prices()
         self.answered: set[int] = set()  # see `calls`
         self.losses = Losses()
@@ -115,14 +116,14 @@ class State:
     @property
     def spent(self) -> int:
         """This peer's part of the ring's cost."""
-        return self.cost + self.forgotten_cost
+        return self.cost + max(0, self._announced_cost - self._tallies.inherited_cost - self.salvaged_cost)
 
     def spend(self, paid: Iterable[float]) -> None:
         self.cost = min(self.cost + sum(map(costs.millionths, paid)), costs.MOST)
 
     def note_spent(self, earlier: int) -> None:
         """What an earlier session has told the ring. The money is gone, even if the state that counted it is too."""
-        self.forgotten_cost = max(0, earlier - self._tallies.inherited_cost)
+        self._announced_cost = earlier
 
     def new_number(self, count: int = 1) -> int:
         """The first of so many, for jobs or for a claim."""

@@ -7,8 +7,8 @@ each side of a partition may spend what is left (P7). A census carries the highe
 heal that one voids the others.
 
 A cost is known only afterwards. So what is left of it is shared out as so many children at the highest price that a
-peer expects (`search/prices.py`), and those under way count as spent. It limits only breeding: a paid child is always
-evaluated, and the rule is met once none is left.
+peer expects (`search/prices.py`), and those under way count as spent. It limits breeding and submits. A paid child
+is always evaluated, and the rule is met once none is left.
 """
 
 import asyncio
@@ -149,6 +149,14 @@ class Shares:
         prices = self._state.prices
         unpriced = prices.most_unpriced(self._breeder.slots) - prices.unpriced(*self._breeder.under_way)
         return min(self._covered(), unpriced) if self._is_valid else 0
+
+    def affords_a_submit(self) -> bool:
+        """It takes the place of a child. Until an evaluation has a price, each evaluator may have one."""
+        if not self._ctx.run.stop.cost or (price := self._state.prices.evaluation) == 0:
+            return True
+        return (
+            self._is_valid and self._covered() > 0 and (price is not None or self._breeder.begun < self._breeder.slots)
+        )
 
     def _covered(self) -> int:
         """How many more children the share would pay for."""

@@ -78,7 +78,7 @@ class Folders:
             answers = self._untaken(owner, of_owner[owner], taken)
             self.merge.add_answers(owner, answers)
             self._spooled |= {record.ref: record for each in answers for record in each.parents}
-            paid = [Spooled(0, each.job, b"", 0.0, cost=_cost_of(each)) for each in answers]
+            paid = [Spooled(0, each.job, b"", 0.0, cost=each.cost) for each in answers]
             heads.append((owner, with_outcomes(counting(head, unsaved), paid)))
             if unsaved:
                 with self._reading_spool(spooled_in):
@@ -193,10 +193,6 @@ class Folders:
         if database not in self._damaged:
             self._damaged.add(database)
             self.notes.append(f"{database} is damaged; only its intact entries were read")
-
-
-def _cost_of(answer: Answer) -> float:
-    return answer.bred.receipts[answer.job].cost if answer.bred else answer.failed.cost if answer.failed else 0.0
 
 
 def databases_in(run: Run, folders: Sequence[Path]) -> list[Path]:

@@ -1,0 +1,101 @@
+"""Whatever happens, `stop.cost` holds, the bill is counted once, and every paid child is evaluated."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+import evoring
+from evoring.model.costs import Receipt
+from evoring.model.search import StopRules
+from evoring.peer.island_replication.manifest import Waiting
+from evoring.peer.island_replication.replica import SavedStateReplica
+from evoring.peer.orders import Failed
+from evoring.peer.search.outcomes import Outcomes
+from evoring.peer.search.retries import KEPT_BYTES, UNCOUNTED, Retries
+from evoring.peer.waiting import now
+from evoring.proving.faults import Flood, Kill, Leave, Retire, SlowDisk
+from evoring.proving.history import Evaluation
+from tests.peer.fixtures.breeders import Model, play
+from tests.peer.watched import events
+
+
+def test_submits_do_not_overrun_the_cost():
+    class Open(Model):
+        def evaluate(self, structure, parents):
+            if isinstance(structure, list):
+                return super().evaluate(structure, parents)
+            return evoring.Result(-1.0, cost=self.per_evaluation)
+
+    model = Open(per_evaluation=1.0)
+    run, (cost,) = play(model, StopRules(cost=150), 70, (Flood(at_s=3, per_second=12, timeout_s=3),), peers=3)
+    assert sum(each.fitness == -1 for each in run.history.all(Evaluation)) > 20
+    assert 150 <= cost <= 152
+    assert model.new <= model.evaluated
+
+
+def test_answers_that_a_crash_leaves_in_the_spool_count_once():
+    faults = SlowDisk(sync_s=2.5, victims="everyone"), Kill(at_s=10, repeat=5, every_s=13.3, for_s=1)
+    _, costs = play(model := Model(), StopRules(cost=500), 110, faults, peers=3, slots=8)
+    assert max(costs) == sum(model.bill)
+
+
+def test_the_run_does_not_end_between_a_retirement_and_the_adoption_of_paid_children(monkeypatch):
+    faults = Leave(at_s=38, victims=(2,)), Retire(at_s=55, victims=(2,))
+    waiting, take_over = set(), SavedStateReplica._take_over
+
+    async def take_over_slowly(replica, owner):
+        await asyncio.sleep(4)
+        await take_over(replica, owner)
+
+    monkeypatch.setattr(SavedStateReplica, "_take_over", take_over_slowly)
+
+    def look(nodes):
+        for node in (each for each in nodes if each.ctx.me == 2):
+            waiting.clear()
+            waiting.update(id.hex() for id, child in node.state.children.items() if child.receipt)
+
+    run, _ = play(Model(), StopRules(cost=24), 110, faults, peers=3, slots=1, cost_s=4, look=look)
+    assert waiting and waiting <= {each.id for each in run.history.all(Evaluation)}
+
+
+def test_paid_children_outlast_an_outage_at_the_end_of_the_budget(monkeypatch):
+    model, on_results, ended, counted = Model(), Outcomes.on_results, [], set()
+
+    def fail_for_a_while(outcomes, outputs):
+        outputs = list(outputs)
+        if len(model.bill) == 4 and not ended:
+            ended.append(now() + 150)
+        for output in outputs:
+            if ended and now() < ended[0]:
+                for job in output.jobs:
+                    outcomes.on_failure(Failed(job, "ConnectionRefusedError", "", 0.1, began=False))
+            else:
+                counted.update(outcomes._evaluations.child(job).structure for job in output.jobs)
+                on_results(outcomes, [output])
+
+    monkeypatch.setattr(Outcomes, "on_results", fail_for_a_while)
+    run, _ = play(model, StopRules(cost=4), 220, peers=1, breeders=1, slots=1)
+    assert {event.fields["reason"] for event in events(run, "done")} == {"the ring has spent its cost of 4"}
+    assert model.new <= {int(each[1:].split(b",")[0]) for each in counted}
+
+
+def test_paid_children_that_are_set_aside_are_not_dropped_for_room():
+    retries, structure = Retries(), bytes(KEPT_BYTES // 10)
+    for number in range(30):
+        retries.add(
+            Waiting(0, bytes([number]), structure, (), 0, receipt=None if number % 2 else Receipt(1.0)), UNCOUNTED
+        )
+    assert retries.paid == {bytes([number]) for number in range(0, 30, 2)}
+    assert len(list(retries)) - len(retries.paid) == 10
+
+
+@pytest.mark.parametrize(("refused", "is_said"), [(1.0, True), (0.3, False)])
+def test_a_ring_says_so_once_every_call_has_long_been_refused(refused, is_said):
+    said = set()
+
+    def look(nodes):
+        said.update(cause.error for node in nodes for cause in node.progress.causes)
+
+    play(Model(refused=refused), replace(StopRules(), duration_s=75), 80, peers=1, breeders=4, look=look)
+    assert any("has been refused" in each and "RateLimited" in each for each in said) == is_said
