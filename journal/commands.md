@@ -24,6 +24,8 @@ An engineer with a simulator had to write a Python wrapper, and the first one th
 
 **Result files are left out of the copy.** A case that has been run by hand holds an old result, and many solvers exit with 0 after an error.
 
+[Reading a result](reading-results.md) has an entry of its own.
+
 ## What went wrong first
 
 - **Under `minimize`, files over 1 MB were copied from the disk,** and left to the watch on undeclared data. An edit in mid-call that changed only a tenth of the space passed its check, and 3 wrong scores counted. That watch repeats one known result, so it is a net and no proof. `minimize` now holds the whole template in memory, and the same trial has none.

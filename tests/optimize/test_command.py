@@ -3,14 +3,22 @@
 import os
 import shutil
 import subprocess
+import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 import evoring
 from evoring import Choice, Command, Float
+from evoring.evaluate.project import snapshot
+from evoring.evaluate.project.plan import VARIABLE
+from evoring.evaluate.project.workspace import Workspace
+from evoring.launch.creation import create_run
 from evoring.model.errors import EvoringError, InvalidInput
-from evoring.model.search import ProblemSettings
+from evoring.model.search import ProblemSettings, Search
+from evoring.optimize.commands import program
+from evoring.optimize.resuming.fingerprint import Fingerprint
 
 ODD = ["a b", "$(touch {0})", "`touch {0}`", "'; touch {0}; '", '"; touch {0}; "', "x\ntouch {0}", "", "{{n}}", "*"]
 
@@ -253,3 +261,121 @@ def test_a_failed_program_costs_no_worker_unless_a_function_has_called_it(tmp_pa
         counts.append(len(set(Path("workers").read_text().split())))
         Path("workers").unlink()
     assert counts[0] + 2 <= counts[1]
+
+
+def test_a_refusal_shows_the_lines_and_names_the_remedy():
+    with pytest.raises(EvoringError, match=r"(?s)with a `pattern`.*The lines:\n> fitness = 1\n> std. fitness = 2\n"):
+        read("fitness = 1\nmore\nstd. fitness = 2\n")
+
+
+def test_output_that_comes_after_the_commands_end_counts(monkeypatch):
+    monkeypatch.setattr(program, "QUIET_S", 60)
+    after_the_end = "(while kill -0 $$ 2> /dev/null; do :; done; {}) &"
+    assert Command(after_the_end.format("echo 2") + " echo 1")({}).fitness == 2
+    monkeypatch.setattr(program, "LINGER_S", 0)
+    with pytest.raises(EvoringError, match="still printed"):
+        Command(after_the_end.format("while echo 2; do :; done"))({})
+
+
+def test_a_writer_that_is_busy_is_waited_for_however_long_it_is_quiet(monkeypatch):
+    monkeypatch.setattr(program, "QUIET_S", 0)
+    monkeypatch.setattr(program, "LINGER_S", 600)
+    assert Command("(i=0; while [ $i -lt 300000 ]; do i=$((i + 1)); done; echo 2) & echo 1")({}).fitness == 2
+
+
+def test_any_format_of_pythons_is_filled_in():
+    write(deck="[{x:6}|{x:<6}|{x:.2}|{x:#.3g}|{n:,}|{{ n:*^6 }}|{x: y}|{n:red}|{m.lr}]")
+    seen = copy_for({"x": 0.125, "n": 1234, "m.lr": 5}) / "deck"
+    assert seen.read_text() == "[ 0.125|0.125 |0.12|0.125|1,234|*1234*|{x: y}|{n:red}|5]"
+    assert Command("echo {m} {m.lr} | cut -c3")({"m": 1, "m.lr": 2}).fitness == 2
+    with pytest.raises(InvalidInput, match="or a table of the file's own"):
+        Command("echo '{x: 1}'")({"x": 2})
+
+
+@pytest.mark.parametrize(
+    ("line", "count"),
+    [
+        ('echo "fitness = $(./count "{t}")"', 1),
+        ("echo \"fitness = $(./count {t} '{t}')\"", 2),
+        ("# it's a comment\n./count '\\' {t} a{t}", 3),
+        ("./count {all}", 3),
+        ('./count "{all}"', 1),
+    ],
+)
+def test_the_number_of_arguments_does_not_depend_on_their_text(line, count):
+    write(count="#!/bin/sh\necho $#")
+    for text in ("oak", "cast iron", "*", ""):
+        assert Command(line, "case")({"t": text, "all": ["steel", text, "oak"]}).fitness == count
+
+
+@pytest.mark.parametrize(
+    ("line", "name"),
+    [
+        ("sh Allrun", "Allrun"),
+        ("bash job.slurm", "job.slurm"),
+        ("make -s", "Makefile"),
+        (". ./job.txt", "job.txt"),
+        ("cat job | sh", "job"),
+        (["bash", "-ce", "echo {t}"], ""),
+        (["bash", "-ce", "{t}"], ""),
+        (["awk", "BEGIN { print {t} }"], ""),
+        ("eval echo {t}", ""),
+        ('sh -c "{t}"', ""),
+        ("echo `echo {t}`", ""),
+        ("echo $(( {t} ))", ""),
+    ],
+)
+def test_text_is_refused_wherever_it_may_be_run(line, name):
+    write(**{name or "empty": "echo {t}" * bool(name)})
+    with pytest.raises(InvalidInput, match="could run as code"):
+        Command(line, "case").program({"t": Choice(["1", "3; echo 4"])}, ProblemSettings())
+
+
+def test_data_takes_any_text_and_a_file_of_no_known_kind_takes_words():
+    write(**{"fvSchemes": "{scheme}", "in.json": "{t}"})
+    seen = copy_for({"scheme": "Gauss linear grad(U)", "t": "a; $b"})
+    assert [(seen / name).read_text() for name in ("fvSchemes", "in.json")] == ["Gauss linear grad(U)", "a; $b"]
+
+
+@pytest.mark.parametrize("result", ["latest/out", "link"])
+def test_an_old_result_behind_a_link_is_left_out(result):
+    write(**{"run/out": "1"})
+    Path("case/latest").symlink_to("run")
+    Path("case/link").symlink_to("run/out")
+    with pytest.raises(EvoringError, match="wrote no file"):
+        Command("true", "case", result)({})
+    assert Command("echo 2 > run/out", "case", result)({}).fitness == 2
+
+
+def test_a_submitted_number_gets_its_parameters_type():
+    space = {"r": {"float": [1, 8]}, "n": {"int": [1, 8]}, "s": {"float": [0, 8], "step": 0.5}}
+    (command := Command("[ {r},{n},{s} = 4.0,2,3.0 ] && echo 1", space=space)).use_settings(ProblemSettings())
+    assert command.evaluate({"r": 4, "n": 2.0, "s": 3}, []).fitness == 1
+
+
+def test_a_template_keeps_its_times_but_they_are_no_part_of_the_function():
+    write(mesh="")
+    command, space = Command("stat -c %Y mesh # {x}", "case"), {"x": Float(0, 1)}
+    programs = []
+    for time in (1000, 2000):
+        os.utime("case/mesh", (time, time))
+        programs.append(command.program(space, ProblemSettings(factory="evoring.optimize.x")))
+    assert [each({"x": 0}).fitness for each in programs] == [1000, 2000]
+    assert Fingerprint(programs[0], {}).prints.sure == Fingerprint(programs[1], {}).prints.sure
+
+
+def test_a_machine_that_has_fetched_a_template_has_its_times(tmp_path, monkeypatch):
+    write(mesh="")
+    os.utime("case/mesh", (1000, 1000))
+    settings = ProblemSettings(factory="evoring:Command", directory="case/..", ignore=("tmp", "cache"))
+    run = snapshot.with_snapshot(create_run(Search(problem=settings), 1, {}))
+    os.utime("case/mesh")
+    with closing(Workspace(run)) as workspace:
+        monkeypatch.setenv(VARIABLE, workspace.environment[VARIABLE])
+        assert Command("stat -c %Y mesh", "case")({}).fitness == 1000
+
+
+def test_a_command_is_the_same_function_in_every_process():
+    code = "from evoring.optimize.commands.placeholders import Placeholders as P; print(vars(P('abcdef')))"
+    run = [sys.executable, "-c", code]
+    assert len({subprocess.check_output(run, env=os.environ | {"PYTHONHASHSEED": each}) for each in "12"}) == 1

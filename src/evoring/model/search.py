@@ -284,6 +284,7 @@ class Snapshot(Section, frozen=True, omit_defaults=True, kw_only=False):
     links: dict[str, str] = {}  # in an isolated run: the symbolic links among its files, each with its target's name
     private: dict[str, str] = {}  # files that are pinned, but never copied or sent
     withheld: tuple[str, ...] = ()  # what is left out although the user has not asked for that, and may be needed
+    times: dict[str, int] = {}  # of a `Command`'s files, in ns, since `make` compares them. Its name is not of them
 
     def __post_init__(self) -> None:
         names = *self.files, *self.left_out, *self.links, *self.links.values(), *self.private

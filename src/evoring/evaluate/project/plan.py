@@ -35,7 +35,8 @@ class Plan(msgspec.Struct, frozen=True):
     copies: Layout | None = None  # of an isolated run. `ledger` then has their records, and `files` has folders
     private: Digests = {}  # pinned like `files`, though the store lacks them
     program_mark: bytes = b""  # if the first program holds the run: the file that tells of one; see `watch.starts`
-    withheld: tuple[str, ...] = ()  # as in `Snapshot`
+    withheld: tuple[str, ...] = ()  # this and the next are the snapshot's
+    times: dict[str, int] = {}
 
     def leaves_out(self, name: str) -> bool:
         if name == ".":

@@ -34,6 +34,7 @@ from evoring.evaluate.project.privacy import left_out_in_words, may_be_data
 from evoring.evaluate.project.selection import ABSENT, Selection
 from evoring.evaluate.project.selection import MOST_BYTES as MOST_BYTES
 from evoring.model.errors import InvalidInput
+from evoring.model.files import COMMAND_FACTORY
 from evoring.model.files import STORE as STORE
 from evoring.model.search import ProblemSettings, Run, Snapshot
 from evoring.model.syncing import sync_written
@@ -150,7 +151,9 @@ def _copy_project(chosen: Selection, target: Path, runs: Iterable[Run]) -> Snaps
     keys = {name for name in keys if not name.startswith(inside)}
     left_out = sorted({*chosen.left_out(), *keys, *notable})
     withheld = sorted({*chosen.unasked, *notable, *(name for name in keys if reasons[name].why is Why.KEY)})
-    return Snapshot(files, left_out=tuple(left_out), private=pinned, withheld=tuple(withheld))
+    timed = (name for name in files if files[name] and chosen.settings.factory == COMMAND_FACTORY)
+    times = {name: copies[name].stat().st_mtime_ns for name in timed}
+    return Snapshot(files, left_out=tuple(left_out), private=pinned, withheld=tuple(withheld), times=times)
 
 
 def _copy(source: Path, target: Path) -> str:

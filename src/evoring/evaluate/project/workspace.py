@@ -42,7 +42,8 @@ class Workspace:
             return
         try:
             if run.problem.has_project:
-                self._plan = msgspec.structs.replace(self._lay_out(data), withheld=run.project.withheld)
+                plan, project = self._lay_out(data), run.project
+                self._plan = msgspec.structs.replace(plan, withheld=project.withheld, times=project.times)
             file = self._held.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
             file.write(msgspec.msgpack.encode(self._plan))
             file.flush()

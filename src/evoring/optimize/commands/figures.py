@@ -1,6 +1,6 @@
 """Reads the objectives, constraints and metrics that a program has written.
 
-The last mention of a figure counts. If that is no number the evaluation fails, since an earlier one would be wrong.
+A figure is read exactly, or the evaluation fails. No earlier or neighbouring number stands in for it.
 """
 
 import codecs
@@ -10,7 +10,6 @@ import mmap
 import os
 import re
 from collections import deque
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -18,19 +17,16 @@ import msgspec
 from evoring.model.candidate import Result
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Count, stays_inside
+from evoring.optimize.commands import mentions, tables
+from evoring.optimize.commands.numbers import Unreadable, number_in, rest_of
 
 STDOUT = "stdout"
-_TAIL_BYTES = 65_536
-_NUMBER = re.compile(rb"([+-]?(?:\d+\.?\d*|\.\d+))(?:[eEdDqQ]([+-]?\d+)|([+-]\d{3}))?")
-_CELL = rb'"[^"]*"|[^\s,;"()\[\]]+%b|(?:^|(?<=[,;]))(?=\s*[,;])'  # quoted, plain or empty
-_QUALIFIER = re.compile(rb"(?:([A-Za-z_]+) |(?<=[\w)])( ?[/*+^] ?))\Z")  # as in "delta Cd" and "Cl/Cd"
-_WORD = rb"[^\s,;}]+(?:,\d+)?"  # with a decimal comma, so that "1,5" is not read as 1
+TAIL_BYTES = 65_536  # in which a last line and its heading are looked for
+NEAR_BYTES = 4_000_000  # on either side of a label's last place, and at the end
+_COLOUR = re.compile(r"\x1b(?:\[[0-?]*[ -/]*[@-~]|\(B)")
+_WORDS = re.compile(rb"(?m)^[ \t]*[A-Za-z#].*")
 
 Content = bytes | mmap.mmap
-
-
-class Unreadable(Exception):
-    pass
 
 
 class Figure(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -64,7 +60,13 @@ class Figures:
     def read(self, folder: Path, stdout: Path) -> Result:
         """Raises Unreadable."""
         contents = {each.file: _content(each.file, folder, stdout) for each in self._figures.values()}
-        words = {name: _find(name, each, contents[each.file]) for name, each in self._figures.items()}
+        words: dict[str, str | None] = {}
+        try:
+            for name, figure in self._figures.items():
+                words[name] = _find(name, figure, contents[figure.file])
+        except Unreadable as error:
+            reason, *lines = error.args
+            raise Unreadable(f"{figure.file} {reason}; say what counts with a `pattern`", *lines) from None
         if self._is_one_file and {*words.values()} == {None}:
             words = self._unnamed(*contents.popitem())
         found = {name: _number(name, self._figures[name], word) for name, word in words.items()}
@@ -75,13 +77,14 @@ class Figures:
         metrics = {name: each for name, each in found.items() if name not in self._objectives}
         return Result(fitness if len(fitness) > 1 else fitness[0], metrics=metrics, violation=math.fsum(excess))
 
-    def _unnamed(self, file: str, content: Content) -> dict[str, bytes | None]:
+    def _unnamed(self, file: str, content: Content) -> dict[str, str | None]:
         """The last line has a number for each objective, or else the whole file has."""
-        rows, names = _rows(content), self._objectives
+        lines = (each for each in _last_lines(content) if each.strip() and not each.lstrip().startswith("#"))
+        rows, names = list(map(tables.words_of, lines)), self._objectives
         for words in (*rows[-1:], [word for row in rows for word in row]):
             if len(words) == len(names):
                 return dict(zip(names, words, strict=True))
-        state = f"its last line is {_shown(b' '.join(rows[-1]))}" if rows else "it is empty"
+        state = f"its last line is {_shown(' '.join(rows[-1]))}" if rows else "it is empty"
         raise Unreadable(
             f"{file} has no line `{names[0]} = NUMBER`, and does not end with {len(names)} "
             f"number{'s' * (len(names) > 1)} alone: {state}"
@@ -100,73 +103,63 @@ def _content(name: str, folder: Path, stdout: Path) -> Content:
         return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 
 
-def _cells(line: bytes) -> list[bytes]:
-    """Between semicolons, a comma is a decimal one."""
-    return [each.strip(b'" ') for each in re.findall(_CELL % (rb"(?:,\d\w*)?" * (b";" in line)), line)]
+def _text(content: bytes) -> str:
+    """Without colours. A progress bar begins each of its lines with a carriage return."""
+    text = _COLOUR.sub("", content.decode(errors="replace"))
+    return text.replace("\r\n", "\n").replace("\r", "\n").replace("\u2502", "|").replace("\u2503", "|")
 
 
-def _rows(content: Content) -> list[list[bytes]]:
-    """The words of its last lines, without comments."""
-    lines = content[-_TAIL_BYTES:].splitlines()[len(content) > _TAIL_BYTES :]
-    return list(filter(None, (_cells(line) for line in lines if not line.lstrip().startswith(b"#"))))
+def _last_lines(content: Content) -> list[str]:
+    start = content.rfind(b"\n", 0, max(0, len(content) - TAIL_BYTES)) + 1
+    return _text(content[start:]).split("\n")
 
 
-def _column_of(label: bytes, content: Content, last: list[bytes]) -> int | None:
-    """If the file ends with a table that has such a heading."""
-    for line in content[:_TAIL_BYTES].splitlines() if last and _NUMBER.fullmatch(last[0]) and label not in last else ():
-        heads = _cells(line.lstrip(b"# ")) if label in line else []
-        if label in heads and len(heads) == len(last) and not any(map(_NUMBER.fullmatch, heads)):
-            return heads.index(label) + 1
-    return None
-
-
-def _find(name: str, figure: Figure, content: Content) -> bytes | None:
-    label, last = (figure.label or name).encode(), next(reversed(_rows(content)), [])
-    if column := figure.column or (not figure.pattern and _column_of(label, content, last)):
-        return b"".join(last[column - 1 : column])
-    if figure.pattern:
-        found = deque(re.finditer(figure.pattern.encode(), content, re.MULTILINE), maxlen=1)
-        return (found[0][1] or b"").strip() if found else None
-    if content[:1] == b"{":
-        with suppress(ValueError, KeyError):  # a key at the top goes before a nested one
-            return json.dumps(json.loads(content[:])[label.decode()]).encode()
-    return _last_mention(label, figure.file, content)
-
-
-def _last_mention(label: bytes, file: str, content: Content) -> bytes | None:
-    """`final Cd` may be the figure and `delta Cd` another, so neither overrules a plain `Cd`."""
-    spellings = (
-        rb"""(?<![\w.-])%b["']?[ \t]*[=:][ \t]*(%b|)""" % (name := re.escape(label), _WORD),  # also in JSON
-        rb"^[ \t]*%b[ \t]+(\S+)[ \t\r]*$" % name,
-        rb"^[ \t]*(\S+)[ \t]+%b[ \t\r]*$" % name,  # as for Dakota
+def _near(label: str, content: Content) -> bytes:
+    """Of the middle of a long table it has only the first line with words, which may be another table's heading."""
+    if (place := max(content.rfind(each.encode()) for each in (label, json.dumps(label)))) < 0:
+        return b""
+    if content[:1000].lstrip()[:1] in (b"{", b"[") and content[-1000:].rstrip()[-1:] in (b"}", b"]"):
+        return content[:]
+    start, end, tail = (
+        content.rfind(b"\n", 0, max(0, each)) + 1
+        for each in (place - NEAR_BYTES, place + NEAR_BYTES, len(content) - NEAR_BYTES)
     )
-    last = plain = None
-    qualifier = ""
-    for found in re.finditer(b"|".join(spellings), content, re.MULTILINE):
-        before = _QUALIFIER.search(content[max(0, found.start() - 40) : found.start()])
-        if not (before and before[2]):
-            last, qualifier = b"".join(found.groups(b"")), before[0].decode() if before else ""
-            plain = plain if before else last
-    if plain not in (None, last):
-        raise Unreadable(
-            f"{file} has both `{label.decode()}` and, later, `{qualifier}{label.decode()}`; "
-            "say which counts with a longer label or a pattern"
-        )
-    return last
+    if not place < end < tail:
+        return content[start:]
+    words = _WORDS.search(content, end, tail)
+    return content[start:end] + (words[0] + b"\n" if words else b"") + content[tail:]
 
 
-def _number(name: str, figure: Figure, word: bytes | None) -> float:
-    """Fortran writes 1.5D+02, and leaves the letter out of 0.15-100."""
+def _find(name: str, figure: Figure, content: Content) -> str | None:
+    if figure.column:
+        return tables.in_column(figure.column, _last_lines(content))
+    if not figure.pattern:
+        return mentions.last_word(label := figure.label or name, _text(_near(label, content)))
+    found = deque(re.finditer(figure.pattern.encode(), content, re.MULTILINE), maxlen=1)
+    return _whole_word(found[0], content, "-(" in figure.pattern) if found else None
+
+
+def _whole_word(found: re.Match[bytes], content: Content, has_the_sign: bool) -> str:
+    """Raises Unreadable if the pattern has passed over a number's sign or digits, unless it spells them out."""
+    (start, end), taken = found.span(1), _text(found[1] or b"")
+    before, after = _text(content[max(0, start - 20) : start]), _text(content[end : end + 40])
+    first = re.search(r"\d\.?\Z" if has_the_sign else r"(?:\d\.?|(?<![\w-])-)\Z", before)
+    is_cut = first and re.match(r"[\d.]", taken)
+    if is_cut or (end == found.end() and rest_of(taken.lstrip(), after)):
+        raise Unreadable(f"has more of the number than {_shown(taken)}", (before + taken + after).strip())
+    return taken.strip()
+
+
+def _number(name: str, figure: Figure, word: str | None) -> float:
     if not word:
         what = (
             f"column {figure.column} in its last line" if figure.column else f"line `{figure.label or name} = NUMBER`"
         )
         raise Unreadable(f"{figure.file} has no {f'match for the pattern of {name}' if figure.pattern else what}")
-    parts = _NUMBER.fullmatch(word)
-    if not (parts and math.isfinite(number := float(b"%be%b" % (parts[1], parts[2] or parts[3] or b"0")))):
+    if (number := number_in(word)) is None:
         raise Unreadable(f"{figure.file} gives {name} as {_shown(word)}, which is no finite number")
     return number
 
 
-def _shown(text: bytes) -> str:
-    return repr(text[:80].decode(errors="replace"))
+def _shown(text: str) -> str:
+    return repr(text[:80])

@@ -4,53 +4,78 @@ No text ever becomes code. Where a shell would parse it, text that is not plain 
 """
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from typing import Any
 
 from evoring.model.errors import InvalidInput
+from evoring.optimize.commands import shell
 
 SEED = "seed"
-_PLAIN = re.compile(r"[\w@%+=:,./-]+")
-_FORMAT = r"[<>^]?[+ ]?0?(?P<width>\d*)(?:\.\d+)?[deEfFgGs]"
-_QUOTED = r"""\\.|'[^']*'|"(?:\\.|[^"\\])*"|`[^`]*`|<<.*"""
-_TAKES_CODE = re.compile(r"-[a-z]*c|-e|--eval")  # as in `bash -lc`, `python -c` and `perl -e`
+_WIDTH = re.compile(r"(?:.?[<>=^])?[-+ ]?z?#?(\d*)")
 
 Values = Mapping[str, Any]
 
 
 class Placeholders:
     def __init__(self, names: Iterable[str]) -> None:
-        named = rf"(?P<name>{'|'.join(map(re.escape, {*names, SEED}))})(?P<keys>(?:\.\w+)*)(?::(?P<format>{_FORMAT}))?"
-        self._pattern = rf"(?<!\$)(?<!\$\{{)\{{(?P<twice>\{{ *)?{named}(?(twice) *\}})\}}"
+        longest_first = sorted({*names, SEED}, key=lambda name: (-len(name), name))
+        named = rf"(?P<name>{'|'.join(map(re.escape, longest_first))})(?P<keys>(?:\.\w+)*)"
+        self._pattern = (
+            rf"(?<!\$)(?<!\$\{{)\{{(?P<twice>\{{ *)?{named}(?::(?P<format>[^{{}}\n]{{0,20}}?))?(?(twice) *\}})\}}"
+        )
 
     def found_in(self, text: str) -> set[str]:
         """Each as it is written."""
-        return {each[0] for each in re.finditer(self._pattern, text)}
+        return {each[0] for each in self._all_in(text)}
 
     def name_in(self, placeholder: str) -> str:
         return re.sub(self._pattern, r"\g<name>", placeholder)
 
-    def fill(self, text: str, values: Values, code: str = "") -> str:
-        """`code` says what the text is, if a program will run it."""
-        return re.sub(self._pattern, lambda found: _text(found, values, code), text)
+    def fill(self, text: str, values: Values, code: str = "", is_data: bool = True) -> str:
+        """`code` says what the text is, if a program will run it, or may run it since it is not known for data."""
+        place = shell.Place(code, is_data)
+        return re.sub(self._pattern, lambda each: _text(each, values, place) if _is_one(each) else each[0], text)
 
     def command(self, command: str | list[str], values: Values) -> tuple[list[str], dict[str, str]]:
         """The arguments, and variables that they need."""
         if isinstance(command, list):
-            places = (f"the argument of {each}" * bool(_TAKES_CODE.fullmatch(each)) for each in ("", *command))
-            return [self.fill(word, values, place) for word, place in zip(command, places, strict=False)], {}
+            places = shell.of_arguments([re.sub(self._pattern, "x", each) for each in command])
+            return [self.fill(word, values, place) for word, place in zip(command, places, strict=True)], {}
         variables: dict[str, str] = {}
 
-        def filled(part: re.Match[str]) -> str:
-            is_quoted = part[0][0] in "'\""
-            if not (alone := re.fullmatch(self._pattern, part[0][1:-1] if is_quoted else part[0])):
-                return self.fill(part[0], values, "a longer quotation in the command")
-            if not (_has_odd_text(_value(alone, values)) or is_quoted):
-                return _text(alone, values)
-            variables[name := f"EVORING_TEXT_{len(variables)}"] = _text(alone, values)
+        def passed(text: str) -> str:
+            variables[name := f"EVORING_TEXT_{len(variables)}"] = text
             return f'"${name}"'
 
-        return ["/bin/sh", "-c", re.sub(f"{_QUOTED}|{self._pattern}", filled, command, flags=re.DOTALL)], variables
+        line, done, found = "", 0, list(self._all_in(command))
+        for each, (code, is_quoted) in zip(
+            found, shell.in_a_line(command, [each.span() for each in found]), strict=True
+        ):
+            texts = _texts(each, values, shell.Place(code))
+            if is_quoted and not code:
+                line, done = line + command[done : each.start() - 1] + passed(" ".join(texts)), each.end() + 1
+            else:
+                words = map(passed, texts) if shell.is_odd(_items(_value(each, values))) else texts
+                line, done = line + command[done : each.start()] + " ".join(words), each.end()
+        return ["/bin/sh", "-c", line + command[done:]], variables
+
+    def _all_in(self, text: str) -> Iterator[re.Match[str]]:
+        return filter(_is_one, re.finditer(self._pattern, text))
+
+
+def _is_one(found: re.Match[str]) -> bool:
+    """Whether what follows the name is a format of Python's. Raises InvalidInput if it may as well be a value."""
+    if re.fullmatch(r" \d+(\.\d+)?", spec := found["format"] or ""):
+        raise InvalidInput(
+            f"{found[0]} may be a parameter with a format, or a table of the file's own. End the format with a letter "
+            "such as `g`, or put a space after the first brace"
+        )
+    for sample in (0.0, 0, "") if not re.search(r"\d{5}", spec) else ():
+        with suppress(ValueError):
+            format(sample, spec)
+            return True
+    return False
 
 
 def _value(found: re.Match[str], values: Values) -> Any:
@@ -68,29 +93,28 @@ def _items(value: Any) -> list[Any]:
     return [item for each in value for item in _items(each)] if isinstance(value, list | tuple) else [value]
 
 
-def _has_odd_text(value: Any) -> bool:
-    return any(isinstance(each, str) and not _PLAIN.fullmatch(each) for each in _items(value))
+def _text(found: re.Match[str], values: Values, place: shell.Place) -> str:
+    """A list has spaces between its items."""
+    return " ".join(_texts(found, values, place))
 
 
-def _text(found: re.Match[str], values: Values, code: str = "") -> str:
-    """A float has all its digits, and a list has spaces between its items.
+def _texts(found: re.Match[str], values: Values, place: shell.Place) -> list[str]:
+    """A float has all its digits.
 
     A value may not shift fixed columns. A width that not even 0 fits, as in `1.6e`, is no column's.
     """
-    items = _items(value := _value(found, values))
-    if code and _has_odd_text(value):
-        raise InvalidInput(
-            f"{found[0]} would put {value!r:.80} into {code}, where it could run as code. Make it a word of the "
-            "command, and have the script read that argument"
-        )
+    items, spec = _items(value := _value(found, values)), found["format"] or ""
+    if not place.takes(items):
+        raise InvalidInput(f"{found[0]} would put {value!r:.80} into {place.in_words()}")
     if not all(isinstance(each, str | int | float) for each in items):
         raise InvalidInput(f"cannot fill in {found[0]}, as {value!r:.80} is no number or text; name a part of it")
-    words = (str(each).lower() if isinstance(each, bool) else each for each in items)
+    words = [str(each).lower() if isinstance(each, bool) else each for each in items]
     try:
-        texts = [format(each, found["format"] or "") for each in words]
-    except ValueError:
+        texts = [format(each, spec) for each in words]
+    except (ValueError, OverflowError):
         raise InvalidInput(f"cannot fill in {found[0]}, as that format does not fit {value!r:.80}") from None
-    width, widest = int(found["width"] or 0), max(texts, key=len, default="")
-    if width and len(widest) > width and (found["format"][-1] == "s" or len(f"{0:{found['format']}}") <= width):
-        raise InvalidInput(f"cannot fill in {found[0]}, as {widest:.80} takes {len(widest)} columns")
-    return " ".join(texts)
+    width = int(match[1] or 0) if (match := _WIDTH.match(spec)) else 0
+    for word, text in zip(words, texts, strict=True):
+        if len(text) > width > 0 and (isinstance(word, str) or len(format(type(word)(0), spec)) <= width):
+            raise InvalidInput(f"cannot fill in {found[0]}, as {text:.80} takes {len(text)} columns")
+    return texts

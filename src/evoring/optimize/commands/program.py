@@ -5,6 +5,7 @@ import select
 import signal
 import subprocess
 import textwrap
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -15,12 +16,14 @@ import msgspec
 from evoring.evaluate.problem import ProgramFailed
 from evoring.evaluate.project.contents import file_clock_ns
 from evoring.evaluate.trial import trial, was_signalled
+from evoring.evaluate.watch import audit
 from evoring.evaluate.workers.server import ending_new_orphans
 from evoring.model.candidate import Result
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 from evoring.optimize.commands import folders
-from evoring.optimize.commands.figures import Figure, Figures, Unreadable
+from evoring.optimize.commands.figures import STDOUT, Figure, Figures
+from evoring.optimize.commands.numbers import Unreadable
 from evoring.optimize.commands.placeholders import SEED, Placeholders, Values
 from evoring.optimize.commands.template import Template
 from evoring.optimize.space import Space
@@ -28,7 +31,9 @@ from evoring.optimize.spaces.encoding import Encoding
 from evoring.system.taps import LAST_OUTPUT, PIPE_BYTES, TAIL_BYTES
 
 LOOK_S = 0.1  # at a program that has ended, while others that it started hold its pipes
+QUIET_S, LINGER_S = 0.5, 5.0  # for which those others are waited for: if they are idle, and at most
 CHECKED_POINTS = 64
+LINE_CHARACTERS = 300
 _NOT_FOUND, _NOT_PERMITTED = 127, 126
 _HINTS = {
     _NOT_FOUND: ", as when a program is neither in the template nor on PATH",
@@ -49,8 +54,8 @@ class Program:
         self._command, self._marks = options.command, Placeholders(parameters)
         self._figures = Figures(options.result, settings.objective_names)
         results = set(self._figures.files)
-        self._template = Template(options.template, self._marks, options.fill, results, settings)
         line = self._command if isinstance(self._command, str) else " ".join(self._command)
+        self._template = Template(options.template, line, self._marks, options.fill, results, settings)
         written = (*self._marks.found_in(line), *(each for each, _ in self._template.placeholders()))
         self._used = sorted(set(map(self._marks.name_in, written)))
         self.__name__ = "command"  # for the search's folder
@@ -65,8 +70,8 @@ class Program:
             place = step * 0.618 % 1
             values = {SEED: 0, **encoding.value(encoding.decode([place] * len(encoding.axes)))}
             self._marks.command(self._command, values)
-            for placeholder, code in placeholders:
-                self._marks.fill(placeholder, values, code)
+            for placeholder, where in placeholders:
+                self._marks.fill(placeholder, values, *where)
 
     def held_files(self) -> list[str]:
         return self._template.held_files()
@@ -77,16 +82,22 @@ class Program:
             self._template.copy(work := folder / folders.WORK, values)
             began_ns = file_clock_ns()
             try:
-                _run(*self._marks.command(self._command, values), folder)
+                if not _run(*self._marks.command(self._command, values), folder) and STDOUT in self._figures.files:
+                    raise Unreadable(
+                        f"a program that the command has started still printed {LINGER_S:g} s after its end; "
+                        "`wait` for that program, or send its output to a file"
+                    )
                 return self._figures.read(work, folder / "stdout")
-            except Unreadable as reason:
-                log = "".join((*_last_words(folder, began_ns), *self._template.doubts()))
+            except Unreadable as error:
+                reason, *lines = error.args
+                shown = _quoted("The lines:", "\n".join(each[:LINE_CHARACTERS] for each in lines))
+                log = "".join((*_last_words(folder, began_ns), shown, *self._template.doubts()))
                 kept = "" if was_signalled() else folders.keep(folder)  # Slurm's notice ends the program too
-                raise ProgramFailed(str(reason), log + kept) from None
+                raise ProgramFailed(reason, log + kept) from None
 
 
-def _run(arguments: list[str], variables: dict[str, str], folder: Path) -> None:
-    """The program stays in the worker's process group, so whatever ends the worker ends it."""
+def _run(arguments: list[str], variables: dict[str, str], folder: Path) -> bool:
+    """Whether stdout is whole. The program stays in the worker's process group, so whatever ends the worker ends it."""
     work, pipe = folder / folders.WORK, subprocess.PIPE
     environment = {**os.environ, **variables, "PWD": str(work), "TMPDIR": str(folder)}
     with ExitStack() as stack:
@@ -101,7 +112,9 @@ def _run(arguments: list[str], variables: dict[str, str], folder: Path) -> None:
             raise Unreadable(f"cannot start {arguments[0]} in the template's copy: {error.strerror}{hint}") from None
         stack.enter_context(process)
         stack.callback(process.kill)
-        for stream, chunk in _output(process):
+        is_whole = True
+        for stream, chunk, is_late in _output(process):
+            is_whole &= not (is_late and stream == 0)
             files[stream].write(chunk)
             with suppress(OSError):  # for `evoring logs`, and for the last output at a timeout
                 os.write(1 + stream, chunk)
@@ -110,40 +123,66 @@ def _run(arguments: list[str], variables: dict[str, str], folder: Path) -> None:
         raise Unreadable(f"the command was killed by signal {-status} ({signal.strsignal(-status)})")
     if status:
         raise Unreadable(f"the command exited with status {status}{_HINTS.get(status, '')}")
+    return is_whole
 
 
-def _output(process: "subprocess.Popen[bytes]") -> Iterator[tuple[int, bytes]]:
-    """Until it has ended. Each chunk comes with 0 for stdout, or 1 for stderr."""
+def _output(process: "subprocess.Popen[bytes]") -> Iterator[tuple[int, bytes, bool]]:
+    """Each chunk comes with 0 for stdout or 1 for stderr, and with whether its writer has not stopped in time.
+
+    A `tee` still has the last lines when the program ends, while a daemon holds the pipes for ever.
+    """
     assert process.stdout and process.stderr
     streams, poll = {process.stdout.fileno(): 0, process.stderr.fileno(): 1}, select.poll()
     for descriptor in streams:
         poll.register(descriptor, select.POLLIN)
-    has_ended = False
-    while streams and not has_ended:
-        has_ended = process.poll() is not None
-        for descriptor, _ in poll.poll(0 if has_ended else LOOK_S * 1000):
+    ended = heard = time.monotonic()
+    while streams:
+        if process.poll() is None:
+            ended = heard = time.monotonic()
+        is_late = (now := time.monotonic()) > ended + LINGER_S
+        is_over = is_late or (now > heard + QUIET_S and not _has_a_busy_writer(list(streams)))
+        for descriptor, _ in (ready := poll.poll(1000 * (QUIET_S if is_late else LOOK_S))):
             if chunk := os.read(descriptor, 16 * PIPE_BYTES):  # all that a pipe can hold
-                yield streams[descriptor], chunk
+                heard = time.monotonic()
+                yield streams[descriptor], chunk, now > ended + LINGER_S
             else:
                 poll.unregister(descriptor)
                 del streams[descriptor]
+        if is_late or (is_over and not ready):
+            return
+
+
+def _has_a_busy_writer(descriptors: list[int]) -> bool:
+    """Whether a process that holds one of these pipes is running, or waits for a core or a disk."""
+    pipes = {f"pipe:[{os.fstat(each).st_ino}]" for each in descriptors}
+    with audit.paused():
+        for pid in {each for each in os.listdir("/proc") if each.isdigit()} - {str(os.getpid())}:
+            with suppress(OSError):
+                if Path("/proc", pid, "stat").read_bytes().rpartition(b") ")[2][:1] in (b"R", b"D") and any(
+                    os.readlink(each) in pipes for each in Path("/proc", pid, "fd").iterdir()
+                ):
+                    return True
+    return False
 
 
 def _last_words(folder: Path, began_ns: int) -> Iterator[str]:
     """Many solvers say what went wrong only in a file."""
     work = folder / folders.WORK
     with suppress(OSError):
-        yield _quoted(LAST_OUTPUT, folder / "stdout", folder / "stderr")
+        yield _quoted(LAST_OUTPUT, _tails(folder / "stdout", folder / "stderr"))
         times = {path: path.stat().st_mtime_ns for path in work.rglob("*[Ll][Oo][Gg]*") if path.is_file()}
         if (last := max(times, key=times.__getitem__, default=None)) and times[last] >= began_ns:
-            yield _quoted(f"The end of {last.relative_to(work)}:", last)
+            yield _quoted(f"The end of {last.relative_to(work)}:", _tails(last))
 
 
-def _quoted(heading: str, *paths: Path) -> str:
+def _tails(*paths: Path) -> str:
     tails = b""
     for path in paths:
         with path.open("rb") as file:
             file.seek(max(0, path.stat().st_size - TAIL_BYTES))
             tails += file.read().rstrip() + b"\n"
-    text = tails.decode(errors="replace").strip()
+    return tails.decode(errors="replace").strip()
+
+
+def _quoted(heading: str, text: str) -> str:
     return f"{heading}\n{textwrap.indent(text, '> ')}\n" if text else ""

@@ -4,7 +4,6 @@ import os
 import re
 import shutil
 from collections.abc import Iterator
-from contextlib import suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +18,7 @@ from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.audit import Unwatched
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
+from evoring.optimize.commands import shell
 from evoring.optimize.commands.placeholders import Placeholders, Values
 
 HELD_BYTES = 1_000_000  # where a snapshot protects a larger file, that is copied from the disk
@@ -32,14 +32,27 @@ class _File(NamedTuple):
     is_executable: bool
     content: bytes | None
     placeholders: tuple[str, ...]
-    code: str  # what it is, if a program will run it
+    code: str  # these two make its `shell.Place`
+    is_data: bool = True
+
+
+class Times(dict[str, int]):
+    """Of the files, by name. They are no part of a function's hash, since a checkout changes them all."""
 
 
 class Template:
     """It is read once. So `minimize` hashes and sends it as a part of the function, and no later edit reaches it."""
 
+    _times = Times()  # one that 0.6.0 has packed has none
+
     def __init__(
-        self, top: str | None, marks: Placeholders, fill: list[str] | None, results: set[str], settings: ProblemSettings
+        self,
+        top: str | None,
+        command: str,
+        marks: Placeholders,
+        fill: list[str] | None,
+        results: set[str],
+        settings: ProblemSettings,
     ) -> None:
         """Old `results` are left out, so that none can pass for a new one. Links to `inputs` stay links."""
         self._marks, self._holds_all, inputs = marks, settings.is_a_call, settings.inputs
@@ -65,10 +78,14 @@ class Template:
             return covers(ignored, path) and not covers(declared, path)
 
         def skips(path: str) -> bool:
-            if (name := os.path.relpath(path, home)) in results or is_clutter(path) or is_ignored(path):
+            name, real = os.path.relpath(path, home), os.path.realpath(path)
+            is_an_inner_link = os.path.islink(path) and Path(real).is_relative_to(os.path.realpath(home))
+            if (real in old and not is_an_inner_link) or is_clutter(path) or is_ignored(path):
                 return True
             return os.path.islink(path) and self._link(name, home, inputs)
 
+        old = {os.path.realpath(os.path.join(home, each)) for each in results}
+        self._times, pinned = Times(), given_plan().times
         if is_ignored(top):
             raise InvalidInput(f"the template {top} is in `ignore`, so no evaluation would get it; take it out")
         for path in walk(top, skips):
@@ -76,8 +93,13 @@ class Template:
             if os.path.isdir(path):
                 self._folders.append(name)
             elif os.path.isfile(path):
-                file = self._read(name, path, fill)
-                self._files[name] = file._replace(content=None) if covers(declared, path) else file
+                self._files[name] = self._read(name, path, fill)
+                self._times[name] = pinned.get(os.path.relpath(path)) or os.stat(Unwatched(path)).st_mtime_ns
+        callers = [command, *(_decoded(each.content or b"") for each in self._files.values() if each.code)]
+        for name, file in self._files.items():
+            code, is_data = shell.of_a_file(name, bool(file.code), callers) if file.placeholders else shell.Place()
+            content = None if covers(declared, file.source) else file.content
+            self._files[name] = file._replace(content=content, code=code, is_data=is_data)
 
     def held_files(self) -> list[str]:
         """Those that go wherever this object does, by their paths from the working folder."""
@@ -107,13 +129,14 @@ class Template:
                 'parameters, as in `fill = ["case.deck"]`'
             )
         is_executable = bool(facts.st_mode & 0o100)
-        is_a_script = content.startswith((b"#!", b"\xef\xbb\xbf#!")) or name.endswith((".sh", ".bash", ".py"))
+        is_a_script = shell.is_a_script(name, content)
         held = content if found or is_small else None
         return _File(path, is_executable, held, tuple(found), f"the script {name}" * is_a_script)
 
-    def placeholders(self) -> Iterator[tuple[str, str]]:
-        """Each with the code that it stands in, if any."""
-        return ((each, file.code) for file in self._files.values() for each in file.placeholders)
+    def placeholders(self) -> Iterator[tuple[str, shell.Place]]:
+        return (
+            (each, shell.Place(file.code, file.is_data)) for file in self._files.values() for each in file.placeholders
+        )
 
     def doubts(self) -> Iterator[str]:
         """What may be why a command has failed."""
@@ -126,7 +149,8 @@ class Template:
             (folder / name).mkdir(exist_ok=True)
         for name, file in self._files.items():
             if file.placeholders:
-                text = self._marks.fill(_decoded(file.content or Path(file.source).read_bytes()), values, file.code)
+                content = file.content or Path(file.source).read_bytes()
+                text = self._marks.fill(_decoded(content), values, file.code, file.is_data)
                 (folder / name).write_bytes(text.encode(errors="surrogateescape"))
             elif file.content is None:
                 shutil.copyfile(file.source, folder / name)
@@ -134,8 +158,8 @@ class Template:
                 (folder / name).write_bytes(file.content)
             if file.is_executable:
                 (folder / name).chmod(0o755)
-            with suppress(OSError):  # `make` compares the times
-                os.utime(folder / name, None if file.placeholders else (os.path.getmtime(Unwatched(file.source)),) * 2)
+            if not file.placeholders and (time := self._times.get(name)):  # `make` compares the times
+                os.utime(folder / name, ns=(time, time))
         for name, target in self._links.items():
             (folder / name).symlink_to(target)
         for name, target in self._inputs.items():

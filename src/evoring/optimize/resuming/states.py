@@ -106,6 +106,8 @@ def state_of(value: Any, noisy: bool) -> list[object] | None:
         return [] if noisy or _is_global(value) else None  # an evaluator seeds those anew
     if value is os.environ or value is os.environb:  # the evaluators note the variables that are read
         return []
+    if (template := sys.modules.get("evoring.optimize.commands.template")) and type(value) is template.Times:
+        return []
     if _is_a_c_library(value):
         return [value._name]
     if (omegaconf := sys.modules.get("omegaconf")) and isinstance(value, omegaconf.Container):

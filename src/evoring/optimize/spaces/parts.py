@@ -83,7 +83,11 @@ class Number(Part):
 
     def structure(self, value: Any, spare: Spare) -> Structure:
         self.encode(number := super().structure(value, spare), {})
-        return int(number) if self._whole else float(number)
+        return self.value(number)
+
+    def value(self, structure: Structure) -> Any:
+        """A client may write 4 for 4.0, which has the same id."""
+        return int(structure) if self._whole else float(structure)
 
     def outline(self) -> list[Any]:
         return [type(self.space).__name__, *astuple(self.space)]
@@ -113,7 +117,10 @@ class Stepped(Part):
 
     def structure(self, value: Any, spare: Spare) -> Structure:
         self.encode(number := super().structure(value, spare), {})
-        return type(self.space.low)(number)
+        return self.value(number)
+
+    def value(self, structure: Structure) -> Any:
+        return type(self.space.low)(structure)
 
     def outline(self) -> list[Any]:
         return [type(self.space).__name__, *astuple(self.space)]
