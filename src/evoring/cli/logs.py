@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -21,7 +22,7 @@ from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.system.taps import TIME_FORMAT
 from evoring.system.terminal import print_json, say, warn
 from evoring.web.link import Request
-from evoring.web.logs import MOST_LINES, Line, Log, Wanted, read
+from evoring.web.logs import MOST_LINES, Line, Log, Wanted, in_full, read
 
 ANSWER_S, FOLLOW_S = 5.0, 1.0
 THREADS = 64
@@ -63,6 +64,8 @@ def logs(
             print_json({"peer": who, **msgspec.to_builtins(line)}) if json else say(_described(who, line))
         if number and (cut := [who for who in found if found[who].is_cut]):
             warn(f"{words.named(cut)} printed faster than this can follow, so lines were left out")
+        elif cut := [who for who, log in found.items() if log.is_cut and (not lines or len(log.lines) < lines) and id]:
+            warn(f"{words.named(cut)} printed more than this, so the first lines were left out")
         if not (merged or follow):
             warn("nothing was printed, or it is no longer kept")
         if not follow:
@@ -89,7 +92,7 @@ def _of_files(run_file: RunFile, target: Target, peer: int | None, next_of: Next
     while True:
         ids = {name: id_in(folder.data(name)) for name in folder.all_whereabouts()}
         paths = {-1 if id is None else id: folder.log(name) for name, id in ids.items()}
-        yield {who: read(paths[who], next_of(who)) for who in _chosen(list(paths), peer)}
+        yield {who: in_full(partial(read, paths[who]), next_of(who)) for who in _chosen(list(paths), peer)}
 
 
 def _of_members(run_file: RunFile, target: Target, peer: int | None, next_of: NextOf) -> Iterator[dict[int, Log]]:
@@ -109,7 +112,7 @@ def _of_members(run_file: RunFile, target: Target, peer: int | None, next_of: Ne
                     if who >= 0 and client.this_peer().id != who:
                         raise Unsure("another peer has its address")
                     clients[who, address] = client
-                log = clients[who, address].log(next_of(who))
+                log = in_full(clients[who, address].log, next_of(who))
             except EvoringError as error:
                 if who == peer and not silent and next_of(who).after is None:
                     raise Unsure(f"cannot read the log of peer {who}: {error}") from None

@@ -1,14 +1,16 @@
 """Reads the file that a peer prints to. Its launcher moves a full one to NAME.1, so the two bound its size."""
 
+import itertools
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.model.errors import NotFound
 from evoring.system.taps import TIME_FORMAT
@@ -21,10 +23,12 @@ BLOCK_BYTES = 1024 * 1024  # the peer's loop waits for one at most
 _LINE = re.compile(r"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d) (?:peer(?: \d+)?|(evaluator)|evaluation (\w+)): (.*)", re.DOTALL)
 
 
-class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     lines: Annotated[int, msgspec.Meta(ge=1, le=MOST_LINES)] = 100  # the last
     id: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{0,32}\Z")] = ""  # or its beginning
     after: Annotated[int, msgspec.Meta(ge=0, le=2**53)] | None = None  # the `end` of an earlier answer
+    before: Annotated[int, msgspec.Meta(ge=0, le=2**53)] | None = None  # that of an answer which was cut
+    skip: Annotated[int, msgspec.Meta(ge=0, le=MOST_LINES)] = 0  # so many of the last lines before it
 
 
 class Line(msgspec.Struct, frozen=True):
@@ -49,16 +53,28 @@ def read_own(wanted: Wanted) -> Log:
 
 def read(path: Path, wanted: Wanted) -> Log:
     end = _end_of(path)
+    if wanted.before is not None and end < (end := wanted.before):  # it has been moved since
+        return Log([], end, is_cut=True)
     spans = [(path, wanted.after or 0, end)]
     if wanted.after is None or wanted.after > end:
         spans = [(path, 0, end), (older := path.with_name(f"{path.name}.1"), wanted.after or 0, _end_of(older))]
     label = f" evaluation {wanted.id}".encode() * bool(wanted.id)
     found, size, is_cut = list[bytes](), 0, False
-    for line in (line for span in spans for line in _backwards(*span, label)):
+    for line in itertools.islice((line for span in spans for line in _backwards(*span, label)), wanted.skip, None):
         if is_cut := len(found) >= wanted.lines or (size := size + len(line)) > ANSWER_BYTES:
             break
         found.append(line)
     return Log(list(_parsed(found[::-1])), end, is_cut)
+
+
+def in_full(ask: Callable[[Wanted], Log], wanted: Wanted) -> Log:
+    """Asks again for what an answer had no room for."""
+    lines = (log := ask(wanted)).lines
+    while log.is_cut and log.lines and len(lines) < wanted.lines:
+        log = ask(replace(wanted, lines=wanted.lines - len(lines), before=log.end, skip=len(lines)))
+        lines = log.lines + lines
+    times = itertools.accumulate((each.time for each in lines), lambda last, time: time or last)
+    return replace(log, lines=[replace(each, time=time) for each, time in zip(lines, times, strict=True)])
 
 
 def _end_of(path: Path) -> int:

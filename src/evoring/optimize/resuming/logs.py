@@ -29,9 +29,8 @@ def hold(log: Path, paths: Iterable[str]) -> NoReturn:
         time.sleep(60)
 
 
-def read(log: Path, offset: int = 0) -> bytes:
+def read(log: Path) -> bytes:
     with suppress(FileNotFoundError), open(Unwatched(log), "rb") as file:
-        file.seek(offset)
         return file.read()
     return b""
 
@@ -42,10 +41,15 @@ def texts_in(log: Path) -> list[str]:
 
 class Tail:
     def __init__(self, log: Path) -> None:
-        self._log, self._offset = log, 0
+        self._log, self._inode, self._offset = log, 0, 0
 
     def texts(self) -> list[str]:
-        """Those since the last call."""
-        *texts, _ = read(self._log, self._offset).split(b"\0")
-        self._offset += sum(map(len, texts)) + len(texts)
-        return list(map(os.fsdecode, texts))
+        """Those since the last call. A log that has been begun anew is read from its start."""
+        with suppress(FileNotFoundError), open(Unwatched(self._log), "rb") as file:
+            if self._inode != (inode := os.fstat(file.fileno()).st_ino):  # /dev/shm gives none out twice
+                self._inode, self._offset = inode, 0
+            file.seek(self._offset)
+            *texts, _ = file.read().split(b"\0")
+            self._offset += sum(map(len, texts)) + len(texts)
+            return list(map(os.fsdecode, texts))
+        return []
