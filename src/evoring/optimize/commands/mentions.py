@@ -21,13 +21,14 @@ _ENDS_A_PHRASE = re.compile(r"(?:[,;:|\]}>({\[#=!]|\.\.|--|\*\*|\d\))$|=|^[*\u20
 _COUNT = re.compile(r"[\W_]*\d[\d\W_TZeE]*(?<!%)")  # a number, a time or a date
 _OPERAND = re.compile(r"[\w)] *[/*+^] *\Z")  # as in "Cl/Cd"
 _VALUE = r"""["']?(?P<word>[^\s,;|}\])"']*)"""
+_ANOTHER = r"[ \t,]+[+-]?\.?\d[\w.+-]*[ \t]*(?:$|[,)]|[ \t][+-]?\.?\d)"  # a second value, as in "Cd, Cl = 1, 2"
 _OBJECT = re.compile(r"""\{\s*["']""")
 _BRACE = re.compile(r'"(?:[^"\\\n]|\\.)*+"|[{}]')
 _YAML_PARENT = re.compile(r"( *)([a-z_][\w-]*): *")
 
 
 class Mention(NamedTuple):
-    word: str | None  # None: in a table that is ambiguous
+    word: str | None  # None: it could be any of several
     qualifier: tuple[str, ...]
     lines: tuple[str, ...]
     is_sure: bool = True  # otherwise it is never read, but no earlier one counts against it
@@ -50,7 +51,7 @@ def last_word(label: str, text: str) -> str | None:
     else:
         return None
     if last.word is None:
-        raise Unreadable(f"has a table in which the last `{label}` cannot be told", *last.lines)
+        raise Unreadable(f"has several numbers that could be the last `{label}`", *last.lines)
     for later in doubts:
         if later.bare == last.bare if later.bare else _differ(later, last):
             raise Unreadable(f"has `{label}` again, in a line that cannot be read", *last.lines, *later.lines)
@@ -80,7 +81,8 @@ class _Text:
         name = re.escape(label)
         self._whole = re.compile(rf"(?<!\w)(?<!\w[.-]){name}(?:(?!\w)|(?<!\w))")
         self._assigned = re.compile(rf"""["']?[ \t]*(?:[=:]|(?<=[=:]))[ \t]*{_VALUE}""")
-        self._near = re.compile(rf"(?: ?\[[^\]]*\]| \([^)]*\))? *(?:[ \t=:,;|~\u2248]|is |->|=>)+{_VALUE}")
+        self._near = re.compile(rf"(?: ?\[[^\]]*\]| \([^)]*\))? *(?:[ \t=:,;|~\u2248]|is |->|=>|\.\.+)+{_VALUE}")
+        self._among = re.compile(rf"(?:[ ,]+\w+){{1,20}} *[=:] *{_VALUE}{_ANOTHER}")
         self._bare = re.compile(rf"\s*(?:{name}\s+(\S+)|(\S+)\s+{name})\s*")
         self._braces = list(_braces_in(self._text)) if re.search(rf"""{name}["']\s*:""", self._text) else []
         self._ends = {each.begin: each.place + 1 for each in self._braces}  # of the objects that may be valid
@@ -128,9 +130,11 @@ class _Text:
         if _OPERAND.search(before):
             return None
         if not (value := self._assigned.match(line, label.end())):
-            near = self._near.match(line, label.end())
+            near = self._among.match(line, label.end()) or self._near.match(line, label.end())
             return Mention(word, (), (line,), False) if near and is_numeric(word := near["word"].rstrip(".")) else None
         word = value["word"].removesuffix(".") if value["word"].count(".") > 1 else value["word"]
+        if re.search(r"[^\W\d]\w*[ ,]+\Z", before) and re.match(_ANOTHER, line[value.end() : value.end() + 80]):
+            return Mention(None, (), (line,))
         qualifier = _qualifier(before.rstrip("\"'"))
         if brace.depth > 1:  # it is no JSON, so each nested key counts as another
             qualifier = (f"{{{brace.place}}}",)

@@ -7,7 +7,9 @@ _NUMBER = re.compile(r"([+-]?(?:\d++\.?\d*+|\.\d++))(?:[eEdDqQ]([+-]?\d+))?|([+-
 _NO_NUMBER = re.compile(r"[+-]?(?:nan\S*|inf(?:inity)?)|\*{2,}", re.IGNORECASE)
 # With a decimal comma, or with commas between its thousands.
 WITH_COMMAS = re.compile(r"[+-]?(?:(?:\d+|\d{1,3}(?:\.\d{3})+),\d+(?:[eE][+-]?\d+)?|\d{1,3}(?:,\d{3})+(?:\.\d*)?)")
-_GOES_ON = re.compile(r"\d|\.\d|[^\S\n]?[eEdD][+-]?\d+(?![\w.]| *[=:])|[^\S\n]*[x*\xb7\xd7][^\S\n]*10| ?/ ?\d")
+_GOES_ON = re.compile(
+    r"\d|\.\d|[^\S\n]?[eEdD][+-]?\d+(?![\w.]| *[=:])|[^\S\n]*[x*\xb7\xd7][^\S\n]*10| ?(?:[*/]|\+ |->) ?-?\d"
+)
 _INTEGER_GOES_ON = re.compile(r"[,']\d|[^\S\n\t]\d{3}(?!\d)")
 
 
