@@ -73,8 +73,8 @@ def in_full(ask: Callable[[Wanted], Log], wanted: Wanted) -> Log:
     while log.is_cut and log.lines and len(lines) < wanted.lines:
         log = ask(replace(wanted, lines=wanted.lines - len(lines), before=log.end, skip=len(lines)))
         lines = log.lines + lines
-    times = itertools.accumulate((each.time for each in lines), lambda last, time: time or last)
-    return replace(log, lines=[replace(each, time=time) for each, time in zip(lines, times, strict=True)])
+    at = 0.0  # an answer may begin with a line that has no time
+    return replace(log, lines=[replace(each, time=(at := each.time or at)) for each in lines])
 
 
 def _end_of(path: Path) -> int:

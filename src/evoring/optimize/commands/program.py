@@ -135,21 +135,27 @@ def _output(process: "subprocess.Popen[bytes]") -> Iterator[tuple[int, bytes, bo
     streams, poll = {process.stdout.fileno(): 0, process.stderr.fileno(): 1}, select.poll()
     for descriptor in streams:
         poll.register(descriptor, select.POLLIN)
-    ended = heard = time.monotonic()
-    while streams:
-        if process.poll() is None:
-            ended = heard = time.monotonic()
-        is_late = (now := time.monotonic()) > ended + LINGER_S
-        is_over = is_late or (now > heard + QUIET_S and not _has_a_busy_writer(list(streams)))
-        for descriptor, _ in (ready := poll.poll(1000 * (QUIET_S if is_late else LOOK_S))):
+
+    def read(wait_s: float, is_late: bool = False) -> Iterator[tuple[int, bytes, bool]]:
+        for descriptor, _ in poll.poll(1000 * wait_s) if streams else ():
             if chunk := os.read(descriptor, 16 * PIPE_BYTES):  # all that a pipe can hold
-                heard = time.monotonic()
-                yield streams[descriptor], chunk, now > ended + LINGER_S
+                yield streams[descriptor], chunk, is_late
             else:
                 poll.unregister(descriptor)
                 del streams[descriptor]
-        if is_late or (is_over and not ready):
+
+    while streams and process.poll() is None:
+        yield from read(LOOK_S)
+    ended = heard = time.monotonic()
+    while streams:
+        is_last = (now := time.monotonic()) >= ended + LINGER_S
+        is_idle = now > heard + QUIET_S and not _has_a_busy_writer(list(streams))
+        yield from (chunks := list(read(LOOK_S)))
+        if is_last:
+            yield from read(QUIET_S, is_late=True)
+        if is_last or (is_idle and not chunks):
             return
+        heard = time.monotonic() if chunks else heard
 
 
 def _has_a_busy_writer(descriptors: list[int]) -> bool:
