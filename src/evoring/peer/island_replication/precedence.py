@@ -1,19 +1,26 @@
 """When many peers leave, the links of those that stay are full, and a copy counts only once it is whole.
 
 So every state first gets two copies on peers that stay, in two zones or on two machines if there are two, and a leaver
-goes once it has. Further copies wait for those, and are left to the peers that stay.
+with notice goes once it has. Further copies wait for those. A drain has time, and waits for them too.
 """
 
 import asyncio
 from collections.abc import Iterable
 
-from evoring.peer.membership.members import Members
+from evoring.peer.membership.config import Leaving
+from evoring.peer.membership.members import Members, Wish
 from evoring.peer.waiting import now
 
 SAFE_COPIES = 2
 LOOK_EVERY_S = 0.05
 CLAIM_S = 3.0  # within which the copy begins
 LONGEST_WAIT_S = 30.0  # for one copy, whose sender may be what is slow
+
+
+def has_time(members: Members) -> bool:
+    """Whether this peer is drained, and has no notice."""
+    member = members.config.by_id.get(members.me)
+    return member is not None and member.leaving == Leaving.DRAINED and members.mine.wish < Wish.LEAVE
 
 
 def urgent_holders(members: Members, having: Iterable[int], holders: list[int]) -> list[int]:

@@ -44,7 +44,7 @@ from evoring.peer.island_replication.admission import Admission
 from evoring.peer.island_replication.heirs import Heirs
 from evoring.peer.island_replication.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
 from evoring.peer.island_replication.messages import AskHeirs, Delta, Holding, Whole, Withdraw
-from evoring.peer.island_replication.precedence import SAFE_COPIES, urgent_holders
+from evoring.peer.island_replication.precedence import SAFE_COPIES, has_time, urgent_holders
 from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
@@ -366,8 +366,10 @@ class Replicator:
         ]
         members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
         willing = [peer for peer in self._placed() if peer not in self._refusing]
-        rule = members.islands_rule(members.me)
-        return len(holders) >= min(SAFE_COPIES, len(heirs)) and members.may_leave_to(holders, willing, rule, heirs)
+        rule, enough = members.islands_rule(members.me), min(SAFE_COPIES, len(heirs))
+        if has_time(members):
+            enough = max(enough, min(COPIES, sum(map(members.stays, filter(members.is_prompt, willing)))))
+        return len(holders) >= enough and members.may_leave_to(holders, willing, rule, heirs)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         """Serves the version that this holder is being offered, but no members that have died long since.
