@@ -20,6 +20,8 @@ That is the exposure which a ring [already accepts](third-copy.md) for up to 150
 The large drain is now over within 30 s of the last fault, and the ring of five does not wait. On real processes, four of seven peers with weights of 10 MB left in 8.7 s, while one of the other three was wiped (one run, slept).
 Waves of 100 MB still miss their notice.
 
+A drain has since gone back to [waiting for a third copy](bugs/drain-leaves-one-holder.md), unless only three members stay and the weights are large.
+
 ## Three copies do not fit on two disks
 
 Let a peer have notice, and let only two of the members that stay be up with room. The peer's machine goes at the deadline whatever it does, and two disks are left. No protocol can leave three copies then.

@@ -1,4 +1,4 @@
-"""A leaver goes once every state that it holds is on two peers that stay, and no sooner. Those make the third copy."""
+"""A leaver goes once every state that it holds is on three peers that stay, and no sooner. Those make the rest."""
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ OWNER, DRAINED, SECOND, THIRD, HEIR, LAST = ring_order(6)
 HELD_UP_UNTIL_S = 16
 
 
-def drain(monkeypatch, of, is_held_up, *faults, **ring):
+def drain(monkeypatch, of, is_held_up, *faults, bundle_bytes=0, **ring):
     """Some peers take no copy of one state for a while. Gives when the leaver went, and each second's holders."""
     on_offer, times, holders = SavedStateReplica._on_offer, [0], {}
 
@@ -28,7 +28,8 @@ def drain(monkeypatch, of, is_held_up, *faults, **ring):
 
     monkeypatch.setattr(SavedStateReplica, "_on_offer", late)
     scenario = calm(6, SMALL, warm_up=0, duration_s=35, faults=(Drain(at_s=10, victims=(DRAINED,)), *faults))
-    run = watch(replace(scenario, ring=replace(scenario.ring, **ring)), look)
+    workload = replace(scenario.workload, bundle_bytes=bundle_bytes)
+    run = watch(replace(scenario, ring=replace(scenario.ring, **ring), workload=workload), look)
     return events(run, "left")[0].time, holders
 
 
@@ -41,6 +42,17 @@ def test_the_owner_gives_its_state_a_third_holder_once_a_drained_one_has_gone(mo
 def test_a_drained_holder_waits_while_only_the_owner_would_have_its_state(monkeypatch):
     left_at, _ = drain(monkeypatch, OWNER, lambda ctx: ctx.me != DRAINED)
     assert left_at > HELD_UP_UNTIL_S
+
+
+def test_a_drained_holder_waits_while_the_owner_would_have_one_holder(monkeypatch):
+    left_at, _ = drain(monkeypatch, OWNER, lambda ctx: ctx.me not in (DRAINED, SECOND))
+    assert HELD_UP_UNTIL_S < left_at < HELD_UP_UNTIL_S + 5
+
+
+@pytest.mark.parametrize("bundle_bytes", [0, 200_000])
+def test_a_drained_peer_waits_for_a_third_copy_of_its_own_islands(monkeypatch, bundle_bytes):
+    left_at, _ = drain(monkeypatch, DRAINED, lambda ctx: ctx.me not in (SECOND, THIRD), bundle_bytes=bundle_bytes)
+    assert HELD_UP_UNTIL_S < left_at < HELD_UP_UNTIL_S + 5
 
 
 def test_a_drained_holder_waits_for_two_others_if_the_owner_is_down(monkeypatch):

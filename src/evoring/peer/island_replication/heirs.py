@@ -11,8 +11,7 @@ from collections.abc import Collection, Container
 
 from evoring.peer.context import Context
 from evoring.peer.island_replication.messages import ClaimHeir
-from evoring.peer.island_replication.precedence import has_time, urgent_holders
-from evoring.peer.membership.placement import ISLAND_COPIES
+from evoring.peer.island_replication.precedence import DRAINED_COPIES, awaits_a_third_copy, urgent_holders
 from evoring.peer.waiting import AutoResetEvent
 
 CANDIDATES = 4
@@ -40,8 +39,8 @@ class Heirs:
             peers.sort(key=members.config.is_newcomer)  # whose link is full of its own share
             suitable = (peer for peer in peers if peer in urgent_holders(members, having, [peer, *willing])[:1])
             self._ctx.spawn(self._choose(list(itertools.islice(suitable, CANDIDATES))))
-        elif not self._is_choosing and has_time(members) and set(having) <= set(confirmed):
-            self._chosen += [peer for peer in willing if peer not in having][: max(0, ISLAND_COPIES - len(having))]
+        elif not self._is_choosing and awaits_a_third_copy(self._ctx) and set(having) <= set(confirmed):
+            self._chosen += [peer for peer in willing if peer not in having][: max(0, DRAINED_COPIES - len(having))]
         kept = (peer for peer in placed if peer in refusing or peer in self._chosen or not members.stays(peer))
         return list(dict.fromkeys([*having, *kept]))
 

@@ -6,10 +6,9 @@ from collections.abc import Callable, Collection, Sequence
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import Manifest, Session
 from evoring.peer.island_replication.messages import AskHeirs, Whole
-from evoring.peer.island_replication.precedence import SAFE_COPIES, has_time, urgent_holders
+from evoring.peer.island_replication.precedence import DRAINED_COPIES, SAFE_COPIES, awaits_a_third_copy, urgent_holders
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import NOBODY, PeerSet
-from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.replication.keeper import Keeper
 from evoring.peer.replication.offers import ASK_S, Offers
 
@@ -74,8 +73,9 @@ class PassedOn(Keeper[Copy, None]):
         current = [peer for peer in others if self._is_current(key, peer)]
         owner = [key[0]] * self._is_with_its_owner(key)
         willing = {*owner, *others} - self._unable(key)
-        if has_time(members) and (members.stays(key[0]) or not members.is_alive(key[0])):  # a leaver sees to its own
-            enough = max(enough, min(ISLAND_COPIES, len(willing - {key[0]})))
+        sees_to_its_own = members.is_alive(key[0]) and not members.stays(key[0])
+        if awaits_a_third_copy(self._ctx) and not sees_to_its_own:
+            enough = max(enough, min(DRAINED_COPIES - len(owner), len(willing - {key[0]})))
         return len(current) >= enough and members.may_leave_to([*owner, *current], willing, self._rule(key), heirs)
 
     def _others(self, key: Copy) -> list[int]:

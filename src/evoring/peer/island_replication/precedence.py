@@ -1,26 +1,33 @@
 """When many peers leave, the links of those that stay are full, and a copy counts only once it is whole.
 
 So every state first gets two copies on peers that stay, in two zones or on two machines if there are two, and a leaver
-with notice goes once it has. Further copies wait for those. A drain has time, and waits for them too.
+with notice goes once it has. Further copies wait for those. A drain has time, and waits for a third.
 """
 
 import asyncio
 from collections.abc import Iterable
 
+from evoring.peer.context import Context
 from evoring.peer.membership.config import Leaving
 from evoring.peer.membership.members import Members, Wish
 from evoring.peer.waiting import now
 
 SAFE_COPIES = 2
+DRAINED_COPIES = 3  # with its owner's, as a state has while a holder that has crashed is awaited
 LOOK_EVERY_S = 0.05
 CLAIM_S = 3.0  # within which the copy begins
 LONGEST_WAIT_S = 30.0  # for one copy, whose sender may be what is slow
 
 
-def has_time(members: Members) -> bool:
-    """Whether this peer is drained, and has no notice."""
-    member = members.config.by_id.get(members.me)
-    return member is not None and member.leaving == Leaving.DRAINED and members.mine.wish < Wish.LEAVE
+def awaits_a_third_copy(ctx: Context) -> bool:
+    """Whether this peer is drained, and has no notice.
+
+    Not if so few stay that each would have to fetch the large weights of every state.
+    """
+    config, member = ctx.config, ctx.config.by_id.get(ctx.me)
+    if member is None or member.leaving != Leaving.DRAINED or ctx.members.mine.wish >= Wish.LEAVE:
+        return False
+    return not ctx.bundles.in_use.is_set() or len(config.staying) > DRAINED_COPIES
 
 
 def urgent_holders(members: Members, having: Iterable[int], holders: list[int]) -> list[int]:

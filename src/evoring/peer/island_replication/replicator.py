@@ -44,7 +44,7 @@ from evoring.peer.island_replication.admission import Admission
 from evoring.peer.island_replication.heirs import Heirs
 from evoring.peer.island_replication.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
 from evoring.peer.island_replication.messages import AskHeirs, Delta, Holding, Whole, Withdraw
-from evoring.peer.island_replication.precedence import SAFE_COPIES, has_time, urgent_holders
+from evoring.peer.island_replication.precedence import DRAINED_COPIES, SAFE_COPIES, awaits_a_third_copy, urgent_holders
 from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
@@ -367,8 +367,8 @@ class Replicator:
         members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
         willing = [peer for peer in self._placed() if peer not in self._refusing]
         rule, enough = members.islands_rule(members.me), min(SAFE_COPIES, len(heirs))
-        if has_time(members):
-            enough = max(enough, min(COPIES, sum(map(members.stays, filter(members.is_prompt, willing)))))
+        if awaits_a_third_copy(self._ctx):
+            enough = max(enough, min(DRAINED_COPIES, sum(map(members.stays, filter(members.is_prompt, willing)))))
         return len(holders) >= enough and members.may_leave_to(holders, willing, rule, heirs)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
