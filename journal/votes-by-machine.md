@@ -12,9 +12,9 @@
 | 4, 1, 1, 1, 1 | 3, 1, 1, 1, 1 |
 | 3, 3, 1 | 3, 3, 1 |
 
-`next_config` applies it, so it is an ordinary change of voters, by joint consensus. Nothing new is stored: an observer is a member without a vote whose machine is at its limit. Its wish for a vote stays in its row, so it gets one as soon as the limit rises. A machine keeps its present voters, since a crash must change no config. Votes are taken away only if most of those that remain have caught up.
+`next_config` applies it, so it is an ordinary change of voters, by joint consensus. An observer is a member without a vote whose machine is at its limit. Its wish for a vote stays in its row, so it gets one as soon as the limit rises. A machine keeps its present voters, since a crash must change no config. Votes are taken away only if most of those that remain have caught up.
 
-Retiring and finishing also need most *members*, so that a few old voters cannot give up a crowd of newcomers. Observers are left out of that count. Otherwise the laptop would be needed after all.
+Retiring and finishing also need most *members*, so that a few old voters cannot give up a crowd of newcomers. Observers are left out of that count. Otherwise the laptop would be needed after all. That needs [a record in the config](bugs/dead-wide-machine-cannot-be-retired.md).
 
 **What it costs.** With 4, 1 and 1, the laptop alone was a majority, and could retire both others. Now it needs `recover` if both go.
 

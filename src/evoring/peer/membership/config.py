@@ -113,6 +113,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     worn: tuple[tuple[str, int], ...] = ()  # by zone: how many members were retired, and have not been replaced there
     replacements: tuple[str, ...] = ()  # the zones of newcomers that came while as many members were absent
     former_hosts: tuple[tuple[int, str], ...] = ()  # by id, of the latest former members; until another joins there
+    observed: bytes = b""  # members that were `uncounted` in the config before, and still have no vote
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":
@@ -176,6 +177,20 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         """Members that stay without a vote, since one more would give their machine half of them."""
         full = self.vote_limits(self.voters & self.staying)
         return peerset.of(id for id in self.staying - self.voters if self.by_id[id].place.host in full)
+
+    @functools.cached_property
+    def uncounted(self) -> PeerSet:
+        """Members without a vote whose machine would else be needed for a majority of members, now or once.
+
+        A machine that is down takes up no vote, so what others do meanwhile must not make these count again.
+        """
+        uncounted = self.observers | peerset.unpack(self.observed) & self.everyone - self.voters
+        counted = Counter(each.place.host or each.id for each in self.members if each.id not in uncounted)
+        if len(counted) < LEAST_MACHINES:
+            return uncounted
+        ((widest, count),) = counted.most_common(1)
+        waiting = [id for id in self.everyone - self.voters - uncounted if self.by_id[id].place.host == widest]
+        return uncounted | peerset.of(waiting[::-1][: max(0, 2 * count + 1 - counted.total())])
 
     def vote_limits(self, voters: PeerSet) -> dict[str, int]:
         """The most votes that a machine may have, for those that have so many or more among these members."""
@@ -264,6 +279,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
             ancestors=ancestors,
             previous_voters=peerset.pack(before.voters),
             previous_committee=before.committee,
+            observed=peerset.pack(before.uncounted & self.everyone - self.voters),
         )
 
     def joined(self, newcomers: Iterable[Newcomer]) -> "Config":
@@ -310,14 +326,14 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         """Whether these peers are a majority both of the voters and of all members.
 
         Members that do not vote yet count too, so that a few old voters cannot give up or leave behind the rest.
-        Observers do not, or their machine would be needed after all.
+        The `uncounted` do not, or their machine would be needed after all.
         """
-        return peerset.is_majority(peers, (self.voters, self.everyone - self.observers))
+        return peerset.is_majority(peers, (self.voters, self.everyone - self.uncounted))
 
     def may_retire_others(self, peers: PeerSet) -> bool:
         """Members that had notice and have given up their votes were expected to go, so their absence is no split."""
         resigned = peerset.of(each.id for each in self.members if each.leaving == Leaving.ON_EXIT and not each.voter)
-        counted = self.everyone - self.observers - resigned
+        counted = self.everyone - self.uncounted - resigned
         return self.is_larger_side(peers) or peerset.is_majority(peers, (self.voters, counted))
 
     def with_members(self, members: list[Member]) -> "Config":

@@ -3,7 +3,7 @@
 Others cannot tell whose fault a late answer is, but the peer itself sees its loop lag, its disk crawl, or every round
 trip take long. Meanwhile it asks others how they fare, since a load that all share is nobody's fault.
 Its word is a flag in its row. It then holds no copies and has no turn as an owner, a hub or the token's holder, unless
-nobody else can, and no list waits for it. It stays a member and a voter, searches on, and must report done.
+nobody else can, and no list waits for it. It stays a member, keeps any vote, searches on, and must report done.
 """
 
 import functools
@@ -95,7 +95,7 @@ class Slowness:
     def _may_be_spared(self) -> bool:
         """A newcomer is busy with its share, and would never get that."""
         ctx, members = self._ctx, self._ctx.members
-        return ctx.me in ctx.config.voters and members.stays(ctx.me) and len(members.slow) < members.most_slow
+        return not ctx.config.is_newcomer(ctx.me) and members.stays(ctx.me) and len(members.slow) < members.most_slow
 
     def _declare(self, cause: str | None) -> None:
         self._ctx.members.declare_slow(cause is not None)

@@ -81,10 +81,10 @@ def _given_up_by_few(facts: Facts) -> Iterator[Breach]:
             continue
         heard, configs = in_reach_of(facts, event.peer, time), facts.epochs.during(time - QUIET_S, time)
         # One that is retired counts until it is removed, since only then are all sides sure to know of it.
-        counted = [each.everyone - _observers(each) for each in configs]
+        counted = [each.everyone - _uncounted(facts, each) for each in configs]
         if event.event == "retired":  # which needs none that had notice and gave up its vote
             needed = (peerset.of(m.id for m in c.members if m.voter or m.leaving != Leaving.ON_EXIT) for c in configs)
-            counted += [each - _observers(config) for each, config in zip(needed, configs, strict=True)]
+            counted += [each - _uncounted(facts, config) for each, config in zip(needed, configs, strict=True)]
         if event.event == "finished":
             heard = max(heard, _in_reach_of_the_proposal(facts, event), key=len)
         if not any(facts.is_majority(heard, time, [each]) for each in counted):
@@ -116,6 +116,22 @@ def _observers(config: Config) -> peerset.PeerSet:
     """Whose vote would give their machine half."""
     votes, waiting = _votes(config), (m for m in config.members if not (m.voter or m.leaving))
     return peerset.of(m.id for m in waiting if votes and 2 * (votes[m.place.host] + 1) >= votes.total() + 1)
+
+
+def _uncounted(facts: Facts, config: Config) -> peerset.PeerSet:
+    """Observers, and the latest newcomers of a machine that would have half of the members, until they vote."""
+    line = [config]
+    while len(line) <= len(facts.epochs.decided) and line[-1].ancestors and line[-1].everyone - line[-1].voters:
+        line.append(facts.epochs.before(line[-1]))
+    found: set[int] = set()
+    for each in reversed(line):
+        found = {*found, *_observers(each)}.intersection(each.everyone - each.voters)
+        machines = Counter[str | int](m.place.host or m.id for m in each.members if m.id not in found)
+        for member in sorted(each.members, key=lambda m: -m.id) if len(machines) >= 3 else ():
+            if not (member.voter or member.id in found) and 2 * machines[member.place.host] >= machines.total():
+                machines[member.place.host] -= 1
+                found.add(member.id)
+    return peerset.of(found)
 
 
 def _unasked_retirements(facts: Facts) -> Iterator[Breach]:
