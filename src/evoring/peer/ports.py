@@ -218,6 +218,9 @@ class History:
     def count_apart(self, peer: int) -> None:
         """Later failures go into a new table, since the one here may be older than its copies."""
 
+    def widen(self, times: float) -> None:
+        """From now on the files may take at least so many times their usual room."""
+
     def watch_segments(self, listener: Callable[[], None]) -> None:
         """Calls the listener whenever this peer has filled a segment."""
 

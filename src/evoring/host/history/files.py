@@ -30,6 +30,7 @@ class Files:
         self.path = path
         self.segment_bytes = min(SEGMENT_BYTES, limit_bytes / 4)
         self.being_written = ""
+        self.times = 1.0  # the limit, for a peer that holds more than its share of others' rows
         self.unread: dict[str, Path] = {}  # the files whose sizes are not known
         self._is_named = False  # the folder's own name is synced
         self._limit_bytes, self._least_bytes = limit_bytes, least_bytes
@@ -41,11 +42,12 @@ class Files:
     @property
     def _room_bytes(self) -> float:
         """It stops growing on a disk that fills. It does not shrink, since whatever has filled that may soon go."""
-        if (used := sum(self._on_disk.values())) >= self._least_bytes - 2 * self.segment_bytes:
+        limit_bytes, least_bytes = self.times * self._limit_bytes, self.times * self._least_bytes
+        if (used := sum(self._on_disk.values())) >= least_bytes - 2 * self.segment_bytes:
             with suppress(OSError):
                 is_short = shutil.disk_usage(self.path).free < FREE_BYTES
                 self._stopped_at = min(self._stopped_at, used + self.segment_bytes) if is_short else math.inf
-        return min(self._limit_bytes, max(self._least_bytes, self._stopped_at)) - self.segment_bytes
+        return min(limit_bytes, max(least_bytes, self._stopped_at)) - self.segment_bytes
 
     @functools.cached_property
     def sizes(self) -> dict[str, int]:

@@ -66,6 +66,9 @@ class HistoryLog(History):
         build = Build(self._version, self._code)
         return self._gauge.read(build), build
 
+    def widen(self, times: float) -> None:
+        self._files.times = max(self._files.times, times)
+
     def watch_segments(self, listener: Callable[[], None]) -> None:
         self._listener = listener
 

@@ -123,6 +123,18 @@ class Placement:
         outside = [self.machines[id] != host for at, id in enumerate(self.ids) if self.stays(at)]
         return self.copies > 1 and 0 < len(outside) <= sum(outside) * (5 if self.copies == 2 else 6)
 
+    def shares_of_copies(self, peer: int) -> float:
+        """How many times its own work it holds of others', beside a domain that outweighs all the rest. Else 1."""
+        most = 1.0
+        for level in self.levels:
+            capacities = Counter[int]()
+            for id, domain in level.domains.items():
+                capacities[domain] += self.capacities[id]
+            ((widest, capacity),) = capacities.most_common(1)
+            if level.domains.get(peer, widest) != widest:
+                most = max(most, capacity / (self.all_capacity - capacity))
+        return most
+
     def shared(self, peer: int, others: Collection[int]) -> int:
         """At how many levels it shares a domain with one of them. A former member may still answer, and shares none."""
         return sum(level.domains.get(peer, -1) in map(level.domains.get, others) for level in self.levels)

@@ -25,6 +25,7 @@ from typing import NamedTuple, TypeVar
 from evoring.model.errors import Unsure
 from evoring.model.history import ROTATED, order_of
 from evoring.peer.context import Context
+from evoring.peer.membership.config import Config
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.replication.keeper import RETRY_S, Confirmation, Keeper
@@ -102,6 +103,7 @@ class HistoryCopies(Keeper[str, int]):
         self._scrubbed, self._scrubbed_at = "", now()
         self._awaited_s = AWAITED_S[0]
         ctx.history.watch_segments(self.hurry.set)
+        ctx.members.config_listeners.append(self._widen)
         transfer.serve(HISTORY, self._read, lambda _: Priority.HISTORY)
         ctx.rpc.serve(ListHistory, lambda request, _: ctx.history.sizes())
         ctx.rpc.serve(FindHistory, lambda request, _: ctx.history.find(request.pattern))
@@ -153,6 +155,12 @@ class HistoryCopies(Keeper[str, int]):
         enough = 1 if now() > until else min(COPIES, len(heirs))
         left = (name for name in reversed(self._sizes) if not self._is_handed_over(name, enough, heirs))
         return all(map(self._is_given_up, left))
+
+    def _widen(self, last: Config, config: Config) -> None:
+        """Or a small machine would delete the second copies of rows for which their writers have room."""
+        if config.members != last.members:
+            placement = config.placement(self._ctx.members.placement.copies)
+            self._ctx.history.widen(placement.shares_of_copies(self._ctx.me))
 
     def _sets(self) -> Collection[str]:
         return self._sizes
