@@ -256,7 +256,7 @@ The models that made and tested the fixes named these.
 | Results that are set aside while their weights are away are in no hand-over | A leaver [waits for the archived ones](bugs/drain-takes-a-worse-result-for-a-copy.md). It [names the rest](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
 | Members of islands that are set aside may not return if their peer goes meanwhile | Not reproduced in simulation ([test](../tests/peer/test_long_absence.py)). The drain waited for the weights, and a retired peer's members returned at its heir |
 | `lineages?k=16` gave 14 rows with every peer in reach | No bug, by reading: lineages whose best is one structure share a row. The reference says so |
-| After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | Open: [such machines do not find each other](bugs/waiting-machines-keep-too-little.md). In another run, all entries came back once the other machine was given that address |
+| After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | [Fixed](bugs/waiting-machines-keep-too-little.md): a member that cannot let machines in tells them of each other |
 | `history` of a restored backup said that 3,662 rows were missing, where 4,074 were | [Fixed](bugs/restored-history-understates-missing-rows.md) |
 | In seed 850000321 with `--elastic`, on `5dd78638`, nine peers with weights of 20 MB miss 8 to 14 s of notice while eleven join | Open. They stay members and say so. Their links were not traced |
 | `tests/peer/test_slow_drain.py` once took over 30 s | Not reproduced: seeds 0 to 63 take 21.5 to 29.7 s. On seed 17 of its test of notice, a peer logs `left` at 31.5 s of 30 |

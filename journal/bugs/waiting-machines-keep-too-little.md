@@ -11,4 +11,6 @@ With small weights they were gone too, if a second replacement had waited beside
 
 **Test.** `test_each_machine_that_waits_takes_the_entries_with_their_weights` in `tests/peer/test_shelter.py`.
 
-**Cost.** Applicants that know each other compare their entries every 10 s. One that was given only the addresses of lost machines still finds no other.
+**Cost.** Applicants that know each other compare their entries every 10 s.
+
+A member that cannot let applicants in also tells them of each other, and they save those addresses (`test_a_waiting_machine_that_knows_only_lost_ones_finds_the_one_that_recovered_the_ring`). One that no member or applicant has ever answered knows of nobody, and has no entries either.

@@ -8,7 +8,11 @@ from msgspec.structs import replace
 from evoring.model.search import ArchiveSettings
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.members import MemberState
-from evoring.proving.faults import Drain, FullDisk, Kill
+from evoring.peer.ports import History
+from evoring.proving.faults import Drain, FullDisk, Kill, PowerLoss
+from evoring.proving.generate import generate
+from evoring.proving.history import Call, Evaluation
+from evoring.proving.uneven import FIRST_UNEVEN_SEED
 from evoring.proving.workload import Shape
 from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.placement import on_hosts, view
@@ -89,3 +93,22 @@ def test_copies_on_siblings_hide_no_stale_copy_beyond_a_narrow_link(monkeypatch)
     watch(replace(scenario, ring=replace(scenario.ring, hosts=(4, 1, 1), sites=(1, 2))), look, must_pass=False)
     assert max(ages) <= 15 and min(made[-1]) > 10
     assert max(said) > max(ages) / 2
+
+
+def test_a_small_machine_has_room_for_the_rows_of_a_wide_one(monkeypatch):
+    times = {}
+    monkeypatch.setattr(History, "widen", lambda history, wanted: times.update({history: wanted}))
+    scenario = calm(6, ISLANDS, workload=QUICK, warm_up=0, duration_s=2, settle_s=1)
+    watch(replace(scenario, ring=replace(scenario.ring, hosts=(4, 1, 1))), must_pass=False)
+    assert sorted(times.values()) == [1, 1, 1, 1, 2, 2]
+
+
+def test_a_random_scenario_that_loses_its_wide_machine_beside_a_full_one_loses_only_the_last_seconds():
+    scenario = generate(FIRST_UNEVEN_SEED + 7, most_peers=10)
+    assert scenario.ring.hosts == (4, 1, 1) and [type(each) for each in scenario.faults] == [FullDisk, PowerLoss]
+    run = watch(scenario)
+    lost_at = run.zero_s + scenario.faults[1].at_s
+    for peer in range(4):
+        made = sum(each.peer == peer and each.end < lost_at - 15 for each in run.history.all(Evaluation))
+        assert events(run, "restart", peer)[1].fields["evaluations"] >= made > 0
+    assert not any(call.lost_entries for call in run.history.all(Call))

@@ -14,6 +14,7 @@ from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSetting
 from evoring.proving import faults
 from evoring.proving.faults import Choice, DiskState, Fault, Rule, Victims
 from evoring.proving.scenario import Load, Machines, RingSettings, Scenario
+from evoring.proving.uneven import with_uneven_machines
 from evoring.proving.work_shapes import with_bundles, with_other_work
 from evoring.proving.workload import Shape
 
@@ -40,7 +41,7 @@ def generate(seed: int, fewest_peers: int = 1, most_peers: int = 40, churn_per_m
         peers = rng.randint(3, min(most_peers, 9))
     if peers >= LARGE_RING:
         return _large(seed, peers, churn_per_minute, rng)
-    return with_bundles(with_other_work(_Small(seed, peers, rng).scenario()))
+    return with_bundles(with_other_work(with_uneven_machines(_Small(seed, peers, rng).scenario())))
 
 
 def _large(seed: int, peers: int, churn_per_minute: float, rng: Random) -> Scenario:
