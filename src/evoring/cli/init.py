@@ -65,7 +65,7 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
     search = replace(search, problem=with_record_of_split(search.problem, old))
     run = snapshot.with_snapshot(create_run(search, peers, {}), old=old)
     run = tidied_like_its_kin(run, old)
-    if run.problem.has_project:
+    if run.problem.directory:
         try:
             run = replace(run, operator=operator_key().public_key().public_bytes_raw().hex())
         except InvalidInput as error:

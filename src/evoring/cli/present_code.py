@@ -21,7 +21,7 @@ def beside_disks(run: Run, data: Sequence[Path]) -> Run:
 
 def is_behind_the_ring(run: Run, client: Client) -> bool:
     """For a run with the snapshot that is to be used. Raises Unsure."""
-    if not run.operator:
+    if not (run.operator and run.problem.has_project):
         return False
     if not (uses := Uptake(client).uses.values()):
         raise Unsure("no peer has said which code it runs")

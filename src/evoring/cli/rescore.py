@@ -70,6 +70,7 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
             search = load_search(file) if file else replace(run, stop=rules)
             new = _next_run(run, client, status, search, rules, file, top)
         note = _Unfinished.of(members)
+        Path(run.folder, STORE).mkdir(0o700, exist_ok=True)
         write_private(_note_of(replace(new, folder=run.folder)), msgspec.json.encode(note), overwrite=True)
         succession.announce(run, new)
         snapshot.remove_draft(new)

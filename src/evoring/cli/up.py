@@ -5,7 +5,7 @@ import glob
 import os
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import chdir, contextmanager, suppress
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -25,10 +25,10 @@ from evoring.host.folder import LAUNCHER_LOCK
 from evoring.launch import resume
 from evoring.launch.addresses import check_ports
 from evoring.launch.folder import RingFolder
-from evoring.model.errors import Conflict, InvalidInput, Unsure
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
 from evoring.model.files import load_search, settings_in
 from evoring.model.health import health
-from evoring.model.search import Run, Search
+from evoring.model.search import PITCH_READER, Run, Search
 from evoring.results.backup.mark import is_backup, refuse_as_a_ring
 from evoring.results.fork.folders import remembered
 from evoring.system.terminal import say, warn
@@ -119,7 +119,13 @@ def down(*, dir: Path) -> None:
     """
     fleet = recall(folder := RingFolder(dir))
     with alone_in(folder), Rollout(folder, fleet, _tell) as rollout:
-        rollout.connect(fleet.hosts, create=False)
+        with suppress(EvoringError):  # a host that was retired, and is no longer listed, may be gone for good
+            if {each.name for each in fleet.hosts} - (
+                listed := {each.name for each in read_hosts(Path(fleet.hosts_file))}
+            ):
+                with Client(folder.load_run(), folder.contacts().http) as client:
+                    _forget_those_that_have_left(folder, listed, client)
+        rollout.connect(recall(folder).hosts, create=False)
         rollout.bring_down()
     require_all(rollout.failures, "Peers may still run there, so repeat this command once that is mended")
     say(f"All have stopped. `evoring up --dir {dir}` goes on.")
@@ -139,11 +145,11 @@ def send_the_update(folder: RingFolder, has_new_packages: bool) -> None:
 
 def _with_options(folder: RingFolder, given: dict[str, str | int]) -> Fleet:
     before = recall(folder) if folder.fleet.exists() else Fleet()
-    if not folder.fleet.exists() and (folder.launched.exists() or folder.all_data()):
+    if not folder.fleet.exists() and (folder.all_whereabouts() or folder.all_data()):
         raise InvalidInput(f"{folder.path} holds peers of `evoring run` or `evoring launch`; give a new --dir")
     if not (fleet := replace(before, **given)).hosts_file:
         raise InvalidInput("give --hosts, a file with `[user@]host [zone]` on each line")
-    if fleet.remote_dir != before.remote_dir and folder.contacts_file.exists():
+    if fleet.remote_dir != before.remote_dir and folder.fleet.exists() and folder.contacts_file.exists():
         raise InvalidInput(f"the hosts keep this run in {before.remote_dir}, so leave out --remote-dir")
     if fleet.ssh_config and not os.path.isfile(fleet.ssh_config):
         raise InvalidInput(f"the ssh config {fleet.ssh_config} is no file")
@@ -190,7 +196,9 @@ def _importer(folder: RingFolder, run: Run, fleet: Fleet, listed: list[Host]) ->
     """One host is enough for a restore. It is the first of the file, until that no longer lists it."""
     if not run.fork.run_id or run.rescorings:
         return ""
-    if not (fleet.importer or is_backup(remembered(folder))):
+    if not is_backup(remembered(folder)):
+        if fleet.hosts and (fleet.importer or run.fork.imports_a_backup):  # it was deleted after the import
+            return ""
         raise InvalidInput(f"the run in {folder.path} imports the folders of peers, which `up` cannot send")
     return fleet.importer if fleet.importer in {each.name for each in listed} else listed[0].name
 
@@ -203,14 +211,26 @@ def bring_up(
             client.start(peers)
 
     run, commit = successor or Successor(folder.load_run(), lambda: None)
-    with Rollout(folder, replace(fleet, importer="") if successor else fleet, _tell, run) as rollout:
+    with Rollout(folder, replace(fleet, importer="") if successor else fleet, _tell, run, _logs_of(run)) as rollout:
         rollout.connect(listed, create=True)
         reached = (replace(each.host, address=each.address) for each in rollout.sessions)
         known = {each.name: each for each in (*fleet.hosts, *reached) if each not in rollout.renamed}
         remember(folder, replace(fleet, hosts=tuple(known.values())))
         rollout.bring_up({each.name for each in fleet.hosts} & {each.name for each in listed}, commit)
         rollout.await_peers(begin, patience_s)
+        rollout.note_the_addresses()
+    rollout.confirm()
     return rollout.failures
+
+
+def _logs_of(run: Run) -> list[str]:
+    """The built-in problem's flight logs, by their paths from the search file's folder. They may be gone from there."""
+    if run.problem.is_pitch and (data := run.problem.options.get("data")):
+        from evoring.pitch.logs.finding import find_logs  # slow to import
+
+        with suppress(InvalidInput), chdir(run.problem.directory):
+            return list(map(str, find_logs(data, run.problem.options.get("reader", PITCH_READER)).values()))
+    return []
 
 
 def conclude(folder: RingFolder, search: Search | None, listed: list[Host]) -> None:

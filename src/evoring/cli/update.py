@@ -70,6 +70,8 @@ def _update(run_file: RunFile, same_fitness: bool, target: Target) -> None:
     run = target.load_run(run_file)
     if not run.operator:
         raise InvalidInput(NO_OPERATOR)
+    if run.problem.is_pitch:
+        raise InvalidInput("the built-in problem has no code here. For new flights or options, give --rescore")
     ring = _ring(run_file, target := target.bound_to(run))
     uses = list(ring.uses.values()) if ring else []
     run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))

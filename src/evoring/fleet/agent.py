@@ -2,6 +2,7 @@
 
     builds/NAME/   a virtual environment with evoring and the run's packages; `build` links to the one that last ran
     project/       invitation.toml, the snapshot, and the declared inputs
+    staged/        inputs that differ from those, until the launcher is started; inputs.json names all that were sent
     backup/        what the run imports, on one host
     ring/          the launcher's folder
     launcher.json  its process id, and a digest of all that it was started with; launcher.lock is held while it lives
@@ -25,6 +26,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.fleet.bootstrap import BUILDS, serve
 from evoring.host.folder import id_in, refuse_later_format
@@ -35,12 +37,13 @@ from evoring.launch.slot import Slot
 from evoring.launch.succession import fork_in_place
 from evoring.launch.unsaved import unsaved
 from evoring.model.errors import EvoringError, InvalidInput
-from evoring.model.files import load_run, load_run_as_written, write_private
-from evoring.model.search import Run
+from evoring.model.files import load_run, load_run_as_written, with_directory, write_private, write_run
+from evoring.model.search import Run, stays_inside
 from evoring.results.fork.folders import require_rest
 
 INVITATION = Path("project/invitation.toml")
 RECORD, LOCK, LOG = map(Path, ("launcher.json", "launcher.lock", "launcher.log"))
+STAGED, SENT = Path("staged"), Path("inputs.json")
 GRACE_S = 25.0  # a launcher gives its peers 20
 LOOK_S = 0.05
 CRASHES = 3
@@ -61,23 +64,37 @@ class Agent:
         self._child: subprocess.Popen[bytes] | None = None
         self._log_start = 0
         self._handovers: dict[str, str] = {}
+        self._due: dict[str, Any] | None = None  # the start that is to follow a stop
 
-    def check(self, invitation: str, variables: dict[str, str]) -> str | None:
-        """Raises EvoringError if this build cannot run here. Gives what runs now: empty if unknown, None if nothing."""
+    def check(self, invitation: str, variables: dict[str, str], has_project: bool, has_changed: bool) -> str | None:
+        """Raises EvoringError if this build cannot run here. Gives what runs now: empty if unknown, None if nothing.
+
+        If an input `has_changed` at the operator's, none was staged, and the host must have the run's already.
+        """
         os.environ.update(variables)
         for module in MODULES:
             importlib.import_module(f"evoring.{module}")
         INVITATION.parent.mkdir(exist_ok=True)
         write_private(INVITATION, invitation.encode(), overwrite=True)
-        require_what_is_not_sent(run := load_run(INVITATION))
+        if not has_project and os.path.isdir((run := load_run_as_written(INVITATION)).problem.directory):
+            write_run(with_directory(run, os.path.abspath(INVITATION.parent)), INVITATION)  # that is a mere namesake
+        run = load_run(INVITATION)
+        unstaged = tuple(name for name in run.problem.inputs if not (stays_inside(name) and (STAGED / name).exists()))
+        if has_changed and (self._other_run(run) or not self._ring.run_file.exists()):
+            raise InvalidInput("it lacks the run's inputs, which have changed here since the run began; undo that")
+        require_what_is_not_sent(replace(run, problem=replace(run.problem, inputs=unstaged)))
         if (held := self._other_run(run)) and held.rescorings >= run.rescorings:
             raise InvalidInput(f"it has the run {held.run_id}; give `up` the folder that the last `update` was given")
         for data in self._ring.all_data():
             refuse_later_format(data)
         return _recorded().setup if _is_launcher_alive() or self._ring.any_running() else None
 
-    def stop(self) -> str | None:
-        """Why a peer may not have saved, if so, or None if nothing ran. The launcher may have been killed."""
+    def stop(self, then: dict[str, Any] | None = None) -> str | None:
+        """Why a peer may not have saved, if so, or None if nothing ran. The launcher may have been killed.
+
+        `then` are the arguments of a `start`, which follows even if the client is cut off.
+        """
+        self._due = then
         slots = [Slot(self._ring, peer, (0, 0), 0.0) for peer in self._ring.all_whereabouts()]
         tokens = {slot.peer: handovers.watching(slot.data) for slot in slots}
         running = [slot for slot in slots if slot.pid()]
@@ -103,11 +120,14 @@ class Agent:
         self._handovers = {str(peer): token() for peer, token in tokens.items()}
         return str(unsaved(running, killed) or "")
 
-    def start(self, setup: str, options: list[str]) -> None:
+    def start(self, setup: str, options: list[str], inputs: list[str], staged: list[str]) -> None:
         """Unless a launcher runs. A new one takes over the peers that a killed one has left."""
+        self._due = None
+        is_new = bool(self._other_run(run := load_run_as_written(INVITATION)))
+        _place(inputs, staged, drops_the_rest=is_new)
         if _is_launcher_alive():
             return
-        if self._other_run(run := load_run_as_written(INVITATION)):
+        if is_new:
             require_rest(self._ring.path)
             fork_in_place(self._ring, run)
         if all(
@@ -141,6 +161,10 @@ class Agent:
             if other.name != build.name:
                 shutil.rmtree(other, ignore_errors=True)
 
+    def end(self) -> None:
+        if self._due:
+            self.start(**self._due)
+
     def look(self) -> dict[str, Any]:
         """The addresses of the peers that run, the launcher's last words, and why it is in vain to wait, if it is."""
         is_alive, places = _is_launcher_alive(), self._ring.all_whereabouts().items()
@@ -161,6 +185,21 @@ class Agent:
         return held if self._ring.run_file.exists() and (held := self._ring.load_run()).run_id != run.run_id else None
 
 
+def _place(inputs: list[str], staged: list[str], drops_the_rest: bool) -> None:
+    """Puts the staged inputs in the project. It deletes only files that an earlier `up` has sent."""
+    project, sent = INVITATION.parent, set[str]()
+    with suppress(FileNotFoundError):
+        sent = msgspec.json.decode(SENT.read_bytes(), type=set[str])
+    for name in sent.difference(inputs) if drops_the_rest else ():
+        (project / name).unlink(missing_ok=True)
+        sent.remove(name)
+    write_private(SENT, msgspec.json.encode(sent.union(inputs)), overwrite=True)
+    for name in staged:
+        (project / name).parent.mkdir(parents=True, exist_ok=True)
+        (STAGED / name).replace(project / name)
+    shutil.rmtree(STAGED, ignore_errors=True)
+
+
 def _recorded() -> _Launcher:
     with suppress(OSError, msgspec.DecodeError):
         return msgspec.json.decode(RECORD.read_bytes(), type=_Launcher)
@@ -168,7 +207,7 @@ def _recorded() -> _Launcher:
 
 
 def _is_launcher_alive() -> bool:
-    with LOCK.open("ab") as lock, suppress(BlockingIOError):
+    with LOCK.open("a+b") as lock, suppress(BlockingIOError):  # NFS gives a shared lock only to a reader
         fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
         return False
     return True
@@ -182,6 +221,9 @@ def _wait(is_done: Callable[[], bool], patience_s: float) -> None:
 
 if __name__ == "__main__":
     try:
-        serve(Agent())
+        try:
+            serve(agent := Agent())
+        finally:
+            agent.end()
     except (EvoringError, OSError) as error:
         sys.exit(f"evoring: {error}")

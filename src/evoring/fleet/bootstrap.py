@@ -10,6 +10,7 @@ import fcntl
 import glob
 import json
 import os
+import signal
 import subprocess
 import sys
 import venv
@@ -20,6 +21,7 @@ from typing import Any
 MARK = "\0evoring "
 BUILDS = "builds"
 DONORS = 8
+SILENT_S = 120  # after which either end gives the other up. A client that waits sends empty lines
 
 
 class Receiver:
@@ -38,10 +40,11 @@ class Receiver:
         own = [os.path.basename(os.path.dirname(each)) for each in sorted(marks, key=os.path.getmtime, reverse=True)]
         return {"fleet": fleet, "machine": _machine(), "own": own}
 
-    def enter(self, folder: str, own: list[str], project: str, create: bool) -> dict[str, Any] | None:
+    def enter(self, folder: str, own: list[str], project: list[str], create: bool) -> dict[str, Any] | None:
         """None if the folder is not there. The lock lasts as long as this process.
 
         A host that is listed by a new name or address keeps its folder, even if another host has had that name.
+        `project` has the paths of the operator's folder and of its inputs.
         """
         os.umask(0o077)
         fleet, name = os.path.split(folder)
@@ -61,7 +64,7 @@ class Receiver:
         with suppress(OSError), open("machine", "w") as file:  # a full disk must not keep `down` out
             file.write(_machine())
         address = os.environ["SSH_CONNECTION"].split()[2]
-        return {"address": address, "has_project": os.path.isdir(project), "former": former}
+        return {"address": address, "has_project": all(map(os.path.exists, project)), "former": former}
 
     def lacks(self, top: str, files: dict[str, list[int]]) -> list[str]:
         """A build takes what it can from the host's other builds, so that an upgrade sends only what is new."""
@@ -70,9 +73,10 @@ class Receiver:
         self._wanted = {}
         for name, state in files.items():
             if not _is_as(path := f"{top}/{name}", state):
-                os.makedirs(os.path.dirname(path), exist_ok=True)
                 with suppress(OSError, StopIteration):
-                    os.link(next(f"{each}/{name}" for each in donors if _is_as(f"{each}/{name}", state)), path)
+                    donor = next(f"{each}/{name}" for each in donors if _is_as(f"{each}/{name}", state))
+                    os.makedirs(os.path.dirname(path), exist_ok=True)
+                    os.link(donor, path)
                     continue
                 self._wanted[path] = state
         return [path[len(top) + 1 :] for path in self._wanted]
@@ -85,6 +89,7 @@ class Receiver:
                     file.write(zlib.decompress(_read(size)))
             os.chmod("draft", mode)
             os.utime("draft", ns=(time, time))
+            os.makedirs(os.path.dirname(path), exist_ok=True)
             os.replace("draft", path)
 
     def attach(self, build: str) -> bool:
@@ -126,20 +131,22 @@ def _is_as(path: str, state: list[int]) -> bool:
 
 
 def _read(size: int) -> bytes:
+    signal.alarm(SILENT_S)
     if len(content := sys.stdin.buffer.read(size)) < size:
         raise OSError("the connection has ended")
     return content
 
 
-def serve(server: object) -> None:
-    """An error ends the process, whose last words then say why."""
+def serve(server: object, silent_s: int = 0) -> None:
+    """An error ends the process, whose last words then say why. So does a silence, as sshd may not notice one."""
     for line in sys.stdin.buffer:
-        request = json.loads(line)
-        print(MARK + json.dumps(getattr(server, request.pop("do"))(**request)), flush=True)
+        signal.alarm(silent_s)
+        if request := json.loads(line.strip() or "{}"):
+            print(MARK + json.dumps(getattr(server, request.pop("do"))(**request)), flush=True)
 
 
 if __name__ == "__main__":
     try:
-        serve(Receiver())
+        serve(Receiver(), SILENT_S)
     except OSError as error:
         sys.exit(f"evoring: {error}")

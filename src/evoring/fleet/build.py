@@ -40,6 +40,7 @@ _EXTRA = re.compile(r"""extra *== *["']([^"']+)""")
 def files_for(run: Run) -> Files:
     """By their paths in a virtual environment. A module that is installed as editable comes from where it lies."""
     wanted = ["evoring", *run.reference.requirements.values()]
+    wanted += ["polars"] * any(key.startswith("log ") for key in run.identity)  # only the reader of logs imports it
     files, listed = Files(), set[str]()
     for each in _with_requirements(wanted):
         installed = dict(_installed(each))

@@ -9,45 +9,64 @@ import os
 import resource
 import signal
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.evaluate.project import snapshot, updates
-from evoring.evaluate.project.contents import differing, digest, some_of
+from evoring.evaluate.project.contents import digest, some_of
+from evoring.evaluate.project.packages import require_pins
 from evoring.fleet import build
 from evoring.fleet.bootstrap import BUILDS
 from evoring.fleet.hosts import Fleet, Host
 from evoring.fleet.session import Parcel, Session
 from evoring.launch.addresses import address
+from evoring.launch.fetching import changed_inputs
 from evoring.launch.folder import RingFolder
 from evoring.launch.invitation import for_joiners, merged
-from evoring.model.errors import EvoringError, InvalidInput, Unsure
+from evoring.model.errors import EvoringError, Unsure
 from evoring.model.files import STORE, write_run
-from evoring.model.search import Contacts, Run
+from evoring.model.search import Contacts, Run, stays_inside
 from evoring.model.tickets import Tickets
+from evoring.model.views import ThisPeer
 from evoring.results.fork.folders import remembered
+from evoring.web.link import Endpoint
 from evoring.web.project import word_name
 
 T = TypeVar("T")
 
 ANSWER_S, LOOK_S = 3.0, 0.25
 STRAGGLERS_S = 20.0  # after which a new run begins without them
+LOGOUT_S = 2.0  # for a host to end the processes of a login, if it does that
+HANDSHAKES = 8  # at once, for hosts that were turned away. By default, sshd begins to do that at 10
+_TURNED_AWAY = "Connection closed by", "Connection reset by", "kex_exchange_identification"
 
 
 class Rollout:
-    def __init__(self, folder: RingFolder, fleet: Fleet, tell: Callable[[str], None], run: Run | None = None) -> None:
+    def __init__(
+        self,
+        folder: RingFolder,
+        fleet: Fleet,
+        tell: Callable[[str], None],
+        run: Run | None = None,
+        logs: Sequence[str] = (),
+    ) -> None:
+        """`logs` are the built-in problem's flight logs, which go the way of declared inputs."""
         self.failures: dict[str, str] = {}  # by host
         self.sessions: list[Session] = []  # of the hosts that have not failed
         self.renamed: list[Host] = []  # as they were listed before
         self._folder, self._fleet, self._run, self._tell = folder, fleet, run or folder.load_run(), tell
+        self._logs = logs
         self._opened: list[Session] = []
+        self._started: list[Session] = []
+        self._staged: dict[Session, list[str]] = {}
         self._start_again: Callable[[Session], None] | None = None  # alone, if it may know of other hosts
 
     def __enter__(self) -> Self:
@@ -66,7 +85,21 @@ class Rollout:
         """Without `create`, it passes over the hosts that have no folder."""
 
         unlisted = [each for each in self._fleet.hosts if each.folder not in {host.folder for host in hosts}]
-        given = {"project": self._run.problem.directory, "create": create}
+        problem, handshakes = self._run.problem, threading.Semaphore(HANDSHAKES)
+        inputs = filter(stays_inside, (*problem.inputs, *self._logs))
+        given = {"project": [problem.directory, *map(problem.path_of, inputs)], "create": create}
+
+        def find(session: Session) -> Any:
+            """A jump host has a handshake with every connection."""
+            top = f"{self._fleet.remote_dir}/{self._fleet.name}"
+            try:
+                return session.call("find", fleet=top)
+            except Unsure as error:
+                if not any(each in str(error) for each in _TURNED_AWAY):
+                    raise
+            with handshakes:
+                session.reconnect()
+                return session.call("find", fleet=top)
 
         def enter(session: Session) -> None:
             """Clones have one identity, so a folder that one of them has under its present name is no other's."""
@@ -82,7 +115,7 @@ class Rollout:
 
         self._opened.extend(Session(self._fleet, host, needs_our_python=create) for host in hosts)
         self.sessions = list(self._opened)
-        seen = self._each(lambda each: each.call("find", fleet=f"{self._fleet.remote_dir}/{self._fleet.name}"))
+        seen = self._each(find)
         self._each(enter)
         self.sessions = [each for each in self.sessions if each.address]
 
@@ -94,6 +127,7 @@ class Rollout:
         first_at = {each.address: each for each in reversed(self.sessions)}
         for each in [each for each in self.sessions if first_at[each.address] is not each]:
             self._fail(each, f"it is at {each.address}, like {first_at[each.address].host.name}")
+        require_pins(updates.latest(self._run))
         files = build.files_for(updates.latest(self._run))
         parcel = Parcel(f"{BUILDS}/{(name := build.name_of(files))}", files)
         invitation, staged = self._invitation(self._contacts()), len(self.sessions)
@@ -109,24 +143,46 @@ class Rollout:
             )
         if not self.sessions:
             return
-        contacts = self._contacts()
+        contacts, self._started = self._contacts(), [each for each in self.sessions if each not in current]
+        starts = {each: self._start_of(each, setups[each]) for each in self.sessions}
         with _uninterrupted():
             commit()
             self._folder.note_contacts(merged(contacts, self._folder.contacts()))
             if outdated:
                 self._tell(f"Restarting {len(outdated)} of the hosts.")
-                doubts = self._each(lambda each: each.ask("stop"), outdated)
+                doubts = self._each(lambda each: each.ask("stop", then=starts[each]), outdated)
                 for each in filter(doubts.get, outdated):
                     self._tell(f"{each.host.name}: {doubts[each]}")
             self._each(self._send_the_update)
-            self._each(lambda each: each.ask("start", setup=setups[each], options=self._options(each)))
+            self._each(lambda each: each.ask("start", **starts[each]))
 
         def start_again(session: Session) -> None:
             session.ask("stop")
-            session.ask("check", invitation=self._invitation(self._contacts()), variables={})
-            session.ask("start", setup=setups[session], options=self._options(session))
+            self._check(session, self._invitation(self._contacts()))
+            session.ask("start", **starts[session] | {"staged": []})
 
         self._start_again = start_again if staged > 1 or any(running.values()) else None
+
+    def _start_of(self, session: Session, setup: str) -> dict[str, Any]:
+        inputs, staged = [] if session.has_project else list(self._inputs.states), self._staged.get(session, [])
+        return {"setup": setup, "options": self._options(session), "inputs": inputs, "staged": staged}
+
+    def confirm(self) -> None:
+        """Once the sessions have ended: that the peers which it has started have outlived them."""
+
+        def ask(session: Session) -> None:
+            try:
+                with Client(self._run, session.http, timeout_s=ANSWER_S, patience_s=2 * ANSWER_S) as client:
+                    client.this_peer()
+            except EvoringError:
+                raise Unsure(
+                    "its peer has ended with the login. If that is logind's `KillUserProcesses`, have this user put in "
+                    "`KillExcludeUsers` there, or start the peer by a systemd unit"
+                ) from None
+
+        if started := [each for each in self._started if each in self.sessions]:
+            time.sleep(LOGOUT_S)
+            self._each(ask, started)
 
     def _leave_the_last_alone(self) -> None:
         """A lone peer founds no ring while it knows of silent ones. But only this folder could have started that."""
@@ -135,7 +191,7 @@ class Rollout:
             self._start_again = None
 
     def send_the_update(self) -> None:
-        self._each(self._send_the_project)
+        self._each(self._send_the_snapshot)
         self._each(self._send_the_update)
 
     def bring_down(self) -> None:
@@ -166,6 +222,12 @@ class Rollout:
                 return
             time.sleep(LOOK_S * bool(waiting))
 
+    def note_the_addresses(self) -> None:
+        """If this machine reaches the hosts by other names than they have for each other."""
+        known = self._folder.contacts()
+        if dialled := tuple(each.http for each in self.sessions if each.http and each.address not in each.http):
+            self._folder.note_contacts(Contacts(known.peers, merged(Contacts(http=dialled)).http))
+
     def _look(self, session: Session) -> tuple[str, str]:
         """An address that answers, if any, and what the host is waited for, if anything."""
         found = session.ask("look")
@@ -173,30 +235,49 @@ class Rollout:
             raise Unsure(found["fault"])
         for http in found["http"][:1]:
             try:
-                with Client(self._run, http, timeout_s=ANSWER_S) as client:
-                    peer = client.this_peer()
+                peer = self._reach(session, http)
             except EvoringError as error:
                 return "", f"its peer runs, but does not answer this machine ({error})"
             if peer.id is None or not peer.restart:
-                return http, "its peer has not entered the ring yet"
+                return session.http, "its peer has not entered the ring yet"
             self._tell(f"{session.host.name}: peer {peer.id} runs at {session.address}")
-            return http, ""
+            return session.http, ""
         return "", f"no peer runs yet ({found['last_words']})"
+
+    def _reach(self, session: Session, http: str) -> ThisPeer:
+        """At its own address, or else at the one that ssh has dialled."""
+        failures = []
+        for tried in dict.fromkeys([session.http or http, address(session.dialled, Endpoint.parse(http).port)]):
+            try:
+                with Client(self._run, tried, timeout_s=ANSWER_S) as client:
+                    peer, session.http = client.this_peer(), tried
+            except EvoringError as error:
+                failures.append(error)
+            else:
+                return peer
+        raise failures[0]
 
     def _stage(self, parcel: Parcel, name: str, invitation: str, session: Session) -> str | None:
         self._send(session, parcel, "evoring and the packages")
-        self._send_the_project(session)
+        self._send_the_snapshot(session)
+        differing = [] if session.has_project else session.lacks(self._inputs)
+        if differing and not self._changed_inputs:  # the peers that run must not see them yet
+            self._say_the_size(session, self._inputs, differing, "the inputs")
+            session.stage(self._inputs, differing, "staged")
+            self._staged[session] = differing
         if session.host.name == self._fleet.importer:
             self._send(session, self._backup, "the backup")
         session.call("attach", build=name)
+        return self._check(session, invitation, has_changed=bool(differing and self._changed_inputs))
+
+    def _check(self, session: Session, invitation: str, has_changed: bool = False) -> str | None:
         variables = {each: os.environ[each] for each in self._run.project.environment if each in os.environ}
-        running: str | None = session.ask("check", invitation=invitation, variables=variables)
+        given = {"variables": variables, "has_project": session.has_project, "has_changed": has_changed}
+        running: str | None = session.ask("check", invitation=invitation, **given)
         return running
 
-    def _send_the_project(self, session: Session) -> None:
+    def _send_the_snapshot(self, session: Session) -> None:
         self._send(session, self._snapshot, "the project", lambda: for_joiners(self._run))
-        if not session.has_project:
-            self._send(session, self._inputs, "the inputs", self._require_inputs)
 
     def _send_the_update(self, session: Session) -> None:
         """Peers take it up at once, so it comes after its files and its packages."""
@@ -208,9 +289,12 @@ class Rollout:
     def _send(self, session: Session, parcel: Parcel, what: str, require: Callable[[], object] = lambda: None) -> None:
         if lacking := session.lacks(parcel):
             require()
-            if (megabytes := sum(parcel.states[name][0] for name in lacking) / 1e6) >= 1:
-                self._tell(f"{session.host.name}: copying {what}, {megabytes:,.0f} MB")
+            self._say_the_size(session, parcel, lacking, what)
             session.send(parcel, lacking)
+
+    def _say_the_size(self, session: Session, parcel: Parcel, names: list[str], what: str) -> None:
+        if (megabytes := sum(parcel.states[name][0] for name in names) / 1e6) >= 1:
+            self._tell(f"{session.host.name}: copying {what}, {megabytes:,.0f} MB")
 
     @functools.cached_property
     def _snapshot(self) -> Parcel:
@@ -221,7 +305,8 @@ class Rollout:
 
     @functools.cached_property
     def _inputs(self) -> Parcel:
-        return Parcel("project", build.inputs_for(self._run))
+        problem = replace(self._run.problem, inputs=(*self._run.problem.inputs, *self._logs))
+        return Parcel("project", build.inputs_for(replace(self._run, problem=problem)))
 
     @functools.cached_property
     def _backup(self) -> Parcel:
@@ -230,11 +315,9 @@ class Rollout:
 
     @functools.cached_property
     def _changed_inputs(self) -> list[str]:
-        return differing(self._run.project.inputs, snapshot.input_digests(self._run.problem))
-
-    def _require_inputs(self) -> None:
-        if self._changed_inputs:
-            raise InvalidInput(f"{some_of(self._changed_inputs)} has changed here since the run began; undo that")
+        if names := changed_inputs(self._run):
+            self._tell(f"{some_of(names)} has changed here, so no input is sent. `update --rescore` takes that up.")
+        return names
 
     def _contacts(self) -> Contacts:
         hosts, fleet = [each.address for each in self.sessions], self._fleet
@@ -278,9 +361,10 @@ class Rollout:
 
 @contextmanager
 def _uninterrupted() -> Iterator[None]:
-    """Ctrl-C would leave the ring stopped."""
-    before = signal.signal(signal.SIGINT, lambda *_: None)
+    """Ctrl-C or a closed terminal would leave some hosts on the old build or run."""
+    before = {each: signal.signal(each, lambda *_: None) for each in (signal.SIGINT, signal.SIGHUP, signal.SIGTERM)}
     try:
         yield
     finally:
-        signal.signal(signal.SIGINT, before)
+        for number, handler in before.items():
+            signal.signal(number, handler)

@@ -1,5 +1,6 @@
 """One connection to a host, through the system's ssh. Keys and variables travel in its input, never in a command."""
 
+import functools
 import json
 import shlex
 import subprocess
@@ -14,11 +15,11 @@ from pathlib import Path
 from typing import Any
 
 from evoring.fleet import bootstrap
+from evoring.fleet.bootstrap import SILENT_S
 from evoring.fleet.build import ABI, Files
 from evoring.fleet.hosts import Fleet, Host
 from evoring.model.errors import InvalidInput, Unsure
 
-SILENT_S = 120.0
 PIECE_BYTES = 1024 * 1024
 PACKED_BYTES = 256 * 1024 * 1024
 _SSH = "BatchMode=yes", "ConnectTimeout=10", "ServerAliveInterval=5", "ServerAliveCountMax=3"
@@ -77,13 +78,31 @@ class Session:
 
     def __init__(self, fleet: Fleet, host: Host, needs_our_python: bool) -> None:
         self.host, self.address, self.has_project = host, "", False
+        self.http = ""  # at which its peer has answered this machine
         python = shlex.quote(fleet.python) if fleet.python else f'"$(command -v python{_VERSION} || echo python3)"'
-        script = f"exec {python} -E -c {shlex.quote(_FIRST)}"
+        script = f"exec {python} -I -c {shlex.quote(_FIRST)}"
         options = [word for each in _SSH for word in ("-o", each)] + ["-F", fleet.ssh_config] * bool(fleet.ssh_config)
+        self._options, self._writing = options, threading.Lock()
+        self._command = "ssh", "-T", *options, "--", host.login, shlex.join(["sh", "-c", script])
+        source = Path(bootstrap.__file__).read_bytes()
+        check = _SAME_PYTHON.format(abi=ABI, version=_VERSION) * needs_our_python
+        self._opening = f"{check}exec(sys.stdin.buffer.read({len(source)}))\n".encode() + source
+        self._is_stuck, self._closed = False, threading.Event()
+        self._open()
+        threading.Thread(target=self._watch, daemon=True).start()
+
+    def reconnect(self) -> None:
+        """After a call has failed."""
+        self._end()
+        self._open()
+
+    def _open(self) -> None:
+        self._unsent = self._opening
+        self._waits_since: float | None = None
         self._errors = tempfile.TemporaryFile()  # noqa: SIM115
         try:
             self._ssh = subprocess.Popen(
-                ["ssh", "-T", *options, "--", host.login, shlex.join(["sh", "-c", script])],
+                self._command,
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=self._errors,
@@ -92,17 +111,11 @@ class Session:
         except FileNotFoundError:
             self._errors.close()
             raise InvalidInput("this machine has no `ssh`; install OpenSSH's client") from None
-        source = Path(bootstrap.__file__).read_bytes()
-        check = _SAME_PYTHON.format(abi=ABI, version=_VERSION) * needs_our_python
-        self._unsent = f"{check}exec(sys.stdin.buffer.read({len(source)}))\n".encode() + source
-        self._waits_since: float | None = None
-        self._is_stuck, self._closed = False, threading.Event()
-        threading.Thread(target=self._watch, daemon=True).start()
 
     def call(self, do: str, pieces: Iterator[bytes] | None = None, **arguments: Any) -> Any:
         assert self._ssh.stdin and self._ssh.stdout
         self._waits_since = time.monotonic()
-        with suppress(BrokenPipeError):
+        with self._writing, suppress(BrokenPipeError):
             self._ssh.stdin.write(self._unsent + json.dumps({"do": do, **arguments}).encode() + b"\n")
             self._unsent = b""
             for piece in pieces or ():
@@ -119,8 +132,19 @@ class Session:
         """Of the agent."""
         return self.call("ask", request={"do": do, **arguments})
 
+    @functools.cached_property
+    def dialled(self) -> str:
+        """The name that ssh connects to. A cloud's gateway maps it to the `address`, which is all the host knows."""
+        command = "ssh", "-G", *self._options, "--", self.host.login
+        lines = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True).stdout.splitlines()
+        return next((each.split()[1] for each in lines if each.startswith("hostname ")), self.address)
+
     def lacks(self, parcel: Parcel) -> list[str]:
         return list(self.call("lacks", top=parcel.top, files=parcel.states))
+
+    def stage(self, parcel: Parcel, names: list[str], top: str) -> None:
+        """Sends these files to another folder than the parcel's."""
+        self.send(parcel, self.call("lacks", top=top, files={name: parcel.states[name] for name in names}))
 
     def send(self, parcel: Parcel, lacking: list[str]) -> None:
         """Right after `lacks`."""
@@ -137,6 +161,9 @@ class Session:
         self._closed.set()
         with suppress(subprocess.TimeoutExpired):
             self._ssh.wait(patience_s if self._waits_since is None else 0)
+        self._end()
+
+    def _end(self) -> None:
         self._ssh.kill()
         with suppress(OSError), self._errors, self._ssh:
             pass
@@ -147,6 +174,10 @@ class Session:
             if (since := self._waits_since) is not None and time.monotonic() - since > SILENT_S:
                 self._is_stuck = True
                 self._ssh.kill()
+            elif since is None and not self._unsent and self._ssh.stdin:
+                with self._writing, suppress(OSError, ValueError):  # it may have been closed
+                    self._ssh.stdin.write(b"\n" * (self._waits_since is None))
+                    self._ssh.stdin.flush()
 
     def _last_words(self) -> str:
         status = self._ssh.wait()

@@ -15,9 +15,12 @@ import msgspec
 
 from evoring.client import Client
 from evoring.evaluate.project import bans, snapshot, updates
+from evoring.evaluate.project.contents import differing
 from evoring.evaluate.project.packages import require_packages
 from evoring.evaluate.project.withholding import require_unbanned
 from evoring.evaluate.project.workspace import require_variables
+from evoring.evaluate.seeding import without_seeds
+from evoring.evaluate.workers.probe import problem_identity
 from evoring.model.errors import EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.search import Run
 from evoring.web.link import Request
@@ -35,6 +38,14 @@ def require_what_is_not_sent(run: Run) -> None:
             faults.append(str(error))
     if faults:
         raise InvalidInput("\n".join(faults))
+
+
+def changed_inputs(run: Run) -> list[str]:
+    """The declared inputs, and the built-in problem's flight logs, that are not the run's on this machine."""
+    names = differing(run.project.inputs, snapshot.input_digests(run.problem))
+    if run.problem.is_pitch and run.problem.options.get("data"):
+        names += differing(without_seeds(run.identity), without_seeds(problem_identity(run.problem)))
+    return names
 
 
 def fetch_project(run: Run, addresses: Sequence[str], only_news: bool = False) -> None:

@@ -18,9 +18,9 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.evaluate.project import snapshot, updates
-from evoring.evaluate.project.contents import differing, some_of
+from evoring.evaluate.project.contents import some_of
 from evoring.host.folder import GIVEN
-from evoring.launch.fetching import fetch_project, fetch_word, require_what_is_not_sent
+from evoring.launch.fetching import changed_inputs, fetch_project, fetch_word, require_what_is_not_sent
 from evoring.launch.folder import RingFolder
 from evoring.launch.supervisor import Supervisor
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
@@ -45,6 +45,7 @@ def announce(old: Run, new: Run) -> None:
     for folder in updates.stores_of(old):
         try:
             snapshot.store(new, Path(folder))
+            Path(folder, STORE).mkdir(0o700, exist_ok=True)  # the built-in problem has no files there
             write_private(Path(folder, STORE, word_name(old.run_id)), word, overwrite=False)
             updates.give_to_the_owner(Path(folder, STORE))
         except OSError as error:
@@ -137,8 +138,8 @@ def watching(
 
 def _require_the_inputs(run: Run) -> None:
     """The next run's peers would refuse any others, and the launcher would end."""
-    if names := differing(run.project.inputs, snapshot.input_digests(run.problem)):
-        raise InvalidInput(f"its declared inputs are not those of the new run; copy {some_of(names)} here")
+    if names := changed_inputs(run):
+        raise InvalidInput(f"its inputs are not those of the new run; copy {some_of(names)} here")
 
 
 def _ask(run: Run, ours: list[str], known: list[str]) -> None:
@@ -172,6 +173,7 @@ def catch_up(run: Run, asked: Sequence[str], others: Sequence[str] = ()) -> bool
 def _keep(run: Run, word: bytes) -> Run:
     """In the launcher's own folder, with the latest snapshot. Gives the latest run."""
     snapshot.store(updates.latest(new := latest(_successor(run, word))), Path(run.folder))
+    Path(run.folder, STORE).mkdir(0o700, exist_ok=True)
     write_private(Path(run.folder, STORE, word_name(run.run_id)), word, overwrite=True)
     return new
 

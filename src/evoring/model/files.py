@@ -94,7 +94,7 @@ def load_search(path: Path) -> Search:
 def load_run(path: Path) -> Run:
     """Read a run file. While the problem's folder is missing, the folder of the file or its original stands in."""
     run = load_run_as_written(path)
-    run = replace(run, folder=os.path.abspath(path.parent) if run.snapshot else "")
+    run = replace(run, folder=os.path.abspath(path.parent) if run.snapshot or run.operator else "")
     places = (run.problem.directory, *run.copied_from) if run.problem.directory else ()
     beside = os.path.abspath(path.parent) if places else ""
     return with_directory(run, next(filter(os.path.isdir, places), beside))

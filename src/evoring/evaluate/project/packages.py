@@ -94,6 +94,16 @@ def require_packages(run: Run) -> None:
         raise InvalidInput(f"this machine {'; it '.join(faults.values())}. To get the run's packages: {command}")
 
 
+def require_pins(run: Run) -> None:
+    """Of all packages that the code names, though no evaluation may have imported them yet. Raises InvalidInput."""
+    here = requirements_of(pins := run.reference.requirements)
+    if wrong := sorted({pin for name, pin in pins.items() if here.get(name) != pin}):
+        raise InvalidInput(
+            f"the run needs other packages than this machine would send: {shlex.join(['pip', 'install', *wrong])}. "
+            "To change a version, use `evoring update --rescore`"
+        )
+
+
 def _distribution(module: str) -> metadata.Distribution | None:
     with suppress(metadata.PackageNotFoundError):
         return metadata.distribution(module)

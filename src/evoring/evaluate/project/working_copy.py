@@ -4,7 +4,6 @@ The folder may hold files of the user's, and evaluations write in it. So a recor
 there, and only such a file, if it is still as it was put there, is ever replaced or removed.
 """
 
-import fcntl
 import os
 import shutil
 from contextlib import ExitStack, suppress
@@ -15,7 +14,7 @@ import msgspec
 from evoring.evaluate.project.contents import Digests, some_of
 from evoring.evaluate.project.plan import ADDED
 from evoring.evaluate.project.snapshot import EXECUTABLE, holds
-from evoring.evaluate.watch.turns import Claim
+from evoring.evaluate.watch.turns import Claim, lock_before_the_claims
 from evoring.model.errors import InvalidInput
 from evoring.model.search import stays_inside
 from evoring.model.syncing import sync
@@ -50,7 +49,7 @@ def fill(folder: Path, store: Path, entries: Digests, run_id: str, held: ExitSta
     if not (folder / RECORD).exists() and all(os.path.lexists(folder / name) for name in entries):
         return
     with (folder / RECORD).open("ab") as record:
-        fcntl.flock(record, fcntl.LOCK_EX)  # the peers of one launcher start together
+        lock_before_the_claims(record.fileno())  # the peers of one launcher start together
         held.callback((claim := Claim(folder / RECORD, run_id.encode())).close)
         for old in _placed(folder):
             is_outdated = entries[old.name] != old.entry if old.name in entries else old.run_id == run_id

@@ -22,7 +22,7 @@ _RANGE = struct.Struct("hhqqi4x")  # struct flock
 _JOIN = _RANGE.pack(fcntl.F_RDLCK, os.SEEK_SET, _TOGETHER, 1, 0)
 _LEAVE = _RANGE.pack(fcntl.F_UNLCK, os.SEEK_SET, _TOGETHER, 2, 0)
 _ANY_OTHER, _FREE = _RANGE.pack(fcntl.F_WRLCK, os.SEEK_SET, _ALONE, 0, 0), struct.pack("h", fcntl.F_UNLCK)
-_GET, _SET = 36, 37  # F_OFD_GETLK and F_OFD_SETLK, which some builds of Python lack
+_GET, _SET, _WAIT = 36, 37, 38  # F_OFD_GETLK, F_OFD_SETLK and F_OFD_SETLKW, which some builds of Python lack
 _NETWORKED = tuple(b"nfs cifs smb lustre gpfs beegfs ceph fuse. 9p virtiofs panfs weka afs gfs2 ocfs2".split())
 
 
@@ -108,8 +108,13 @@ class Claim:
         if self._file is None:
             return False
         with suppress(OSError):
-            return _is_locked(self._file, 0, self._byte) or _is_locked(self._file, self._byte + 1, 0)
+            return _is_locked(self._file, 1, self._byte - 1) or _is_locked(self._file, self._byte + 1, 0)
         return True
+
+
+def lock_before_the_claims(descriptor: int) -> None:
+    """Waits to write in a file of claims. On NFS, `flock` would lock all their bytes."""
+    fcntl.fcntl(descriptor, _WAIT, _RANGE.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0))
 
 
 def machine() -> bytes:
