@@ -182,7 +182,7 @@ def _next_run(
     """It says the cost. The ring's stop rules stay, unless the search's are no longer these `rules`."""
     if any(each.kind in ("importing", "not_imported") for each in status.obstacles):
         raise Conflict("the run is still importing an earlier one; wait until `evoring status` no longer says so")
-    best = ring.top(top).candidates if top else []
+    best, held = ring.top(top).candidates if top else [], ring.this_peer().archive_entries
     old = replace(configured(written, status.settings), folder=written.folder)
     stop = status.stop if search.stop == rules else search.stop
     run = forked(old, replace(search, stop=stop), old.peers or None, None, file, rescore=True)
@@ -194,7 +194,7 @@ def _next_run(
     run = replace(run, secret=old.secret, api_token=old.api_token, certificate=old.certificate, run_id=_id_after(old))
     if top and len(best) == top:
         run = replace(run, fork=replace(run.fork, drop_below=best[-1].fitness * old.problem.sign))
-    say(_cost(status, ring.this_peer().archive_entries, old, top if run.fork.drop_below is not None else None))
+    say(_cost(status, held, old, top if run.fork.drop_below is not None else None))
     return run
 
 

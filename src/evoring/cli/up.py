@@ -120,9 +120,8 @@ def down(*, dir: Path) -> None:
     fleet = recall(folder := RingFolder(dir))
     with alone_in(folder), Rollout(folder, fleet, _tell) as rollout:
         with suppress(EvoringError):  # a host that was retired, and is no longer listed, may be gone for good
-            if {each.name for each in fleet.hosts} - (
-                listed := {each.name for each in read_hosts(Path(fleet.hosts_file))}
-            ):
+            listed = {each.name for each in read_hosts(Path(fleet.hosts_file))}
+            if {each.name for each in fleet.hosts} - listed:
                 with Client(folder.load_run(), folder.contacts().http) as client:
                     _forget_those_that_have_left(folder, listed, client)
         rollout.connect(recall(folder).hosts, create=False)
