@@ -180,3 +180,36 @@ async def test_a_result_with_a_violation_prunes_no_other(tmp_path):
         assert (await outcome(pool, steps=9, value=9, violation=1)).record.violation
         assert not (await outcome(pool, number=2, steps=9, value=5)).record.violation
         assert "pruned" in (await outcome(pool, number=3, steps=9, value=1)).error
+
+
+@pytest.mark.parametrize("says_its_first_step", [True, False])
+def test_a_report_has_no_rivals_at_a_later_step(tmp_path, says_its_first_step):
+    for at in range(9):
+        Rungs(tmp_path, 9.0).passes(str(at), b"{}", 9, 1.0)
+    if not says_its_first_step:
+        (tmp_path / "0").write_bytes((tmp_path / "0").read_bytes().replace(b",9.0]\n", b"]\n"))
+    assert not Rungs(tmp_path, 9.0).passes("late", b"{}", 9, 0.5)
+    for first_step in (3.0, 4.0):
+        assert Rungs(tmp_path, first_step).passes("early", b"{}", first_step, 0.0)
+
+
+def test_a_repeat_takes_nothing_from_one_that_runs(tmp_path):
+    first = Checkpoints(folder := tmp_path / f"ab{checkpoints.CHECK}0-code")
+    (first.files / "model").write_text("1")
+    second = Checkpoints(folder)
+    assert second.files != first.files and not os.listdir(second.files)
+    first.close(keep=False)
+    second.close(keep=False)
+
+
+def test_a_folder_that_its_last_user_deletes_meanwhile_is_made_again(tmp_path, monkeypatch):
+    lock, others = checkpoints._lock, [Checkpoints(tmp_path / "ab")]
+
+    def after_the_deletion(folder):
+        while others:
+            others.pop().close(keep=False)
+        return lock(folder)
+
+    monkeypatch.setattr(checkpoints, "_lock", after_the_deletion)
+    assert (second := Checkpoints(tmp_path / "ab")).files.is_dir()
+    second.close(keep=False)

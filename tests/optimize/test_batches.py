@@ -135,3 +135,22 @@ def test_a_problem_needs_only_evaluate_batch_and_goes_on_after_its_peer_is_kille
     assert Path("killed").exists() and max(sizes()) == 50 and search.evaluations >= 5000
     assert search.best.fitness == -abs(search.best.structure - 3) > -0.01
     assert float(search.best.weights) == search.best.structure
+
+
+class Model:
+    weight = 0.0
+
+    def fit(self, rate):
+        self.weight += rate
+        return self.weight
+
+
+def test_each_point_gets_an_object_of_the_space_unchanged_and_still_comes_in_a_batch():
+    def losses(points):
+        note(len(points))
+        return [each["model"].fit(each["rate"]) + (each["data"] is not data) for each in points]
+
+    space = {"model": Model(), "data": (data := Model()), "rate": Float(0, 1)}
+    search = minimize(losses, space, batch=16, evaluations=200, **QUICK)
+    assert len(search.top) > 100 and all(each.fitness == each.structure["rate"] for each in search.top)
+    assert not search.failures and sum(each for each in sizes() if each > 4) > 100

@@ -11,9 +11,10 @@ from evoring.evaluate.project.old_problems import tidied_like_its_kin
 from evoring.evaluate.project.updates import latest, operator_key, with_packages
 from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
+from evoring.model import layout
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search, refuse_existing, settings_in, write_run
-from evoring.model.search import Run, Search
+from evoring.model.search import ProblemSettings, Run, Search
 from evoring.system.terminal import say, warn
 
 
@@ -70,13 +71,21 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
             run = replace(run, operator=operator_key().public_key().public_bytes_raw().hex())
         except InvalidInput as error:
             warn(f"{error}. So `evoring update` cannot change this run's code")
-    run = with_reference(run, say, may_isolate(run))
+    inherited = old.identity if old else _identity_of_seeds(run.problem)
+    run = with_reference(replace(run, identity=layout.parameters_in(inherited)), say, may_isolate(run))
+    layout.require_same_shapes(inherited, run.identity)
     run = with_baseline(run)
     if run.problem.has_project:  # for a fork to compare; `join` demands only those that an evaluation has imported
         run = with_packages(run, {}, requirements_of(imports_of(run)))
     if not run.is_pitch:
         run = replace(run, reference=replace(run.reference, installed=installed()))
     return with_fitted(run, settings_in(file), say) if file else run
+
+
+def _identity_of_seeds(problem: ProblemSettings) -> dict[str, str]:
+    from evoring.model.export import read_manifest
+
+    return read_manifest(Path(problem.path_of(problem.seed_from))).identity if problem.seed_from else {}
 
 
 def write_new_run(run: Run, path: Path) -> None:

@@ -28,11 +28,12 @@ class CallersProblem(FunctionProblem):
     def __init__(self) -> None:
         self._task = given = task.inherited or packing.unpack()
         super().__init__(given.function, given.space)
-        self.identity = given.identity
+        in_order = {path: text for path, text in self.identity.items() if path in given.identity}  # of the run's layout
+        self.identity = in_order | given.identity
         self._doubts, self._thrift = Doubts(given.scratch), Thrift(True) if given.is_timed else None
         self._reads: Reads | None = None
         self._additions: Additions | None = None
-        self._children = given.children or self._children
+        self._common = given.children or self._common
         # A function that is not noisy may copy a seeded generator, as scikit-learn's `clone` does, and so depend on it.
         self._is_drawn_from = given.drawn_from or bytearray(len(given.generators))
         if task.inherited:

@@ -21,9 +21,11 @@ from evoring.model.elites import Kind
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
+from evoring.model.layout import layout_of
 from evoring.model.rows import Evaluation
 from evoring.model.search import Run, configured
 from evoring.optimize.ranks import completed
+from evoring.optimize.refuted import corrected
 from evoring.optimize.resuming.inputs import time_of, with_noted
 from evoring.optimize.resuming.prints import Prints
 from evoring.optimize.resuming.reads import Stamps, as_left
@@ -91,12 +93,12 @@ class SearchResult:
     def history(self) -> "pandas.DataFrame":
         """A row for every evaluation but the checks, in the order in which they began. It warns of missing rows."""
         folder = RingFolder(self.dir)
-        history = gathered.history_in(folder.load_run(), folder)
+        history = gathered.history_in(run := folder.load_run(), folder)
         rows = (
             {name: getattr(row, name) for name in PLAIN_COLUMNS}
             | {"violation": None if row.fitness is None else row.violation}
             | self._cells(row.structure, row)
-            for row in history
+            for row in corrected(list(history), run.problem)
             if row.purpose != "check"
         )
         frame = _frame(rows, "`evoring history` writes a CSV file")
@@ -116,7 +118,7 @@ class SearchResult:
 
         folder = RingFolder(self.dir)
         history = gathered.history_in(run := folder.load_run(), folder)
-        study = study_of(history, run.problem, self._encoding)
+        study = study_of(corrected(list(history), run.problem), run.problem, self._encoding)
         for note in history.notes:
             warnings.warn(note, stacklevel=2)
         return study
@@ -200,7 +202,8 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
 def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchResult:
     """The result of the search in a folder, with its structures as the function gets them."""
     folder = RingFolder(Path(dir))
-    raw = stored(folder, whole=True)
+    raw, run = stored(folder, whole=True), folder.load_run()
+    encoding = encoding and encoding.laid_out(layout_of(run.identity))
 
     def typed(each: Scored) -> Scored:
         if not encoding:
@@ -222,7 +225,7 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     elif error is None:
         warning = "no leader of this noisy search was evaluated again, so `best` is one draw, the luckiest draw of all"
         warnings.warn(warning, stacklevel=3)
-    if flagged := (run := folder.load_run()).problem.still_flagged(baseline_of(run, folder.all_data())):
+    if flagged := run.problem.still_flagged(baseline_of(run, folder.all_data())):
         warnings.warn(f"{in_words(flagged)} To score all again, give this folder as start_from", stacklevel=3)
     if WEIGHTS_NOT_KEPT in best.metrics:
         warnings.warn("`best` is from an earlier search that did not keep its weights; evaluate it again", stacklevel=3)

@@ -1,11 +1,13 @@
 """A function and a space as a problem that a ring can search."""
 
 import binascii
+import copy
 import math
 import os
 import pkgutil
 import time
 from argparse import Namespace
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from dataclasses import is_dataclass
 from functools import cached_property
@@ -21,6 +23,7 @@ from evoring.evaluate import trial
 from evoring.evaluate.stopwatch import stopwatch
 from evoring.evaluate.workers import sharing
 from evoring.evaluate.workers.devices import SLOT
+from evoring.model import layout
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.generations import Distribution, is_a_generation
@@ -41,7 +44,7 @@ T = TypeVar("T")
 
 EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
 MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead
-SLOTS = 4096
+SLOTS, OBJECTS = 2048, 2048  # bytes of the memory that a server's workers share
 LEAST_STANDINGS = 10
 BROODS = 8
 REMEMBERED_POINTS, REMEMBERED_NUMBERS = 2048, 1_000_000
@@ -57,7 +60,7 @@ class FunctionProblem:
         if not callable(self._function):
             raise InvalidInput(f"{function} is not a function")
         self._space = _named(space)
-        self._encoding = Encoding(self._space)
+        self._encoding = Encoding(self._space, os.environ.get(layout.VARIABLE, ""))
         self._thrift: Thrift | None = None  # unless evaluations are counted, and so every child is worth a model
         self._broods: dict[str, Iterator[Structure]] = {}  # by the id of an island's best
         self._operators = TradeOffs(self._encoding.axes)
@@ -65,7 +68,9 @@ class FunctionProblem:
         self._sign = -1.0
         self.distribution: Distribution | None = None
         self._points: dict[str, bytes] = {}  # of recent parents, by id
-        self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
+        # By slot, the children that it has bred, or a replaced evaluator would be early again. Then, by constant of the
+        # space, whether a batch has changed it.
+        self._common = sharing.common_memory(SLOTS + OBJECTS)
         self._mutations = Mutations()
         self.is_spent = False  # an evaluation has changed the space or left a task, so this worker must be replaced
         self.identity = {"version": str(version), **self._encoding.description}
@@ -78,6 +83,11 @@ class FunctionProblem:
     def _gradient(self) -> Gradient:
         """Its samples may still wait when a search is resumed with another method."""
         return Gradient(self._encoding)
+
+    @cached_property
+    def _flags(self) -> dict[int, int]:
+        """The place of each constant in the common memory, by its address."""
+        return {id(each): SLOTS + at % OBJECTS for at, each in enumerate(self._encoding.constants)}
 
     def use_settings(self, settings: ProblemSettings) -> None:
         self._signs, self._sign = settings.signs, settings.sign
@@ -122,9 +132,9 @@ class FunctionProblem:
             self._thrift.note_losses(losses if losses[0] == -self._sign * members[0].fitness else -losses)
         if is_plain:
             return next(self._new_brood(members[0].id, points, rng))
-        slot = int(os.environ.get(SLOT, 0)) % len(self._children)
-        is_early = max(len(members), self._children[slot]) < EARLY_MEMBERS
-        self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
+        slot = int(os.environ.get(SLOT, 0)) % SLOTS
+        is_early = max(len(members), self._common[slot]) < EARLY_MEMBERS
+        self._common[slot] = self._common[slot] + 1 if is_early else EARLY_MEMBERS
         operator = self._operators.choose if is_early and rng.random() < MODEL_SHARE else self._operators.breed
         generator = np.random.default_rng(rng.getrandbits(64))
         return self._encoding.decode(operator(points, losses, generator).tolist())
@@ -191,7 +201,10 @@ class FunctionProblem:
                 self._thrift.note_evaluations(1, time.monotonic() - began)
 
     def _evaluate_batch(self, structures: list[Structure], parents: Sequence[Sequence[Candidate]]) -> list[Any]:
-        """Only children come in batches, so all are in the space."""
+        """Only children come in batches, so all are in the space.
+
+        If the function changes an object that several points share, no score counts. Later points get copies of it.
+        """
         encoding, began, arrays = self._encoding, time.monotonic(), list[bytes]()
         if large := encoding.large:
             arrays = [self._weights_of(large, *each) for each in zip(structures, parents, strict=True)]
@@ -201,15 +214,26 @@ class FunctionProblem:
             if isinstance(root := encoding.root, SmallArray):
                 numbers = np.frombuffer(bytearray().join(map(binascii.a2b_base64, structures)), DOUBLE)
                 return numbers.reshape(len(structures), *root.space.shape)
-            return list(map(encoding.value, structures, arrays or [b""] * len(structures)))
+            given = map(encoding.value, structures, arrays or [b""] * len(structures))
+            if not copied:
+                return list(given)
+            same = {id(each): each for each in encoding.constants if id(each) not in copied}
+            return [copy.deepcopy(each, same.copy()) for each in given]
 
         def call() -> Any:
             given = values()
             with stopwatch:
                 return self._function.many(given)
 
-        objects = {id(each): each for structure in structures for each in encoding.mutable_objects(structure)}
+        used = [{id(each): each for each in encoding.mutable_objects(structure)} for structure in structures]
+        objects = {key: each for of_one in used for key, each in of_one.items()}
+        shared = [key for key, points in Counter(key for of_one in used for key in of_one).items() if points > 1]
+        copied = {key for key in shared if self._common[self._flags[key]]}
         outcomes: list[Any] = self._watching(call, list(objects.values()))
+        if changed := [key for key in shared if self.is_spent and self._mutations.has_changed([objects[key]])]:
+            for key in changed:
+                self._common[self._flags[key]] = True
+            raise InvalidInput("the function changed an object of the space that several points of a batch share")
         assert self._thrift
         self._thrift.note_evaluations(len(structures), time.monotonic() - began)
         for at, weights in enumerate(arrays):

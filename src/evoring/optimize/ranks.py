@@ -1,13 +1,14 @@
 """The ranks of a local search that its archive had no room for, since results have large weights."""
 
 import heapq
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, structure_id
-from evoring.model.history import History
 from evoring.model.record import shown
+from evoring.model.rows import Evaluation
 from evoring.model.search import Run
+from evoring.optimize.refuted import corrected
 from evoring.results import gathered
 from evoring.results.collect import Collected
 from evoring.results.fork import given
@@ -25,7 +26,7 @@ def completed(collected: Collected, run: Run, folder: RingFolder) -> Collected:
     listed = {each.id: each for each in collected.candidates}
     last_exact = rank(collected.candidates[:exact_to][-1])
     history, others = gathered.history_in(run, folder), dict[str, Candidate]()
-    for each in _results(history, folder):
+    for each in _results(corrected(history, run.problem), folder):
         if each.id not in listed and rank(each) < last_exact:
             others.setdefault(each.id, each)
             if len(others) > 2 * size:
@@ -34,7 +35,7 @@ def completed(collected: Collected, run: Run, folder: RingFolder) -> Collected:
     return collected._replace(candidates=ranked, notes=[*collected.notes, *history.notes])
 
 
-def _results(history: History, folder: RingFolder) -> Iterator[Candidate]:
+def _results(history: Iterable[Evaluation], folder: RingFolder) -> Iterator[Candidate]:
     for batch in given.read(folder.path).values():
         for each in batch.given:
             objectives, niche, violation = shown(each.traits)

@@ -24,6 +24,7 @@ from evoring.model import errors
 from evoring.model.candidate import Candidate, Structure, fitness_of
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private
+from evoring.model.layout import layout_of
 from evoring.optimize.batches import Batched
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
@@ -103,7 +104,9 @@ class Running:
             from evoring.launch.folder import RingFolder
             from evoring.optimize.shipping.comparing import compare
 
-        sampling = ExitStack()
+        assert self.opened
+        folder, sampling = RingFolder(Path(self.opened.dir)), ExitStack()
+        self._request = replace(self._request, identity=folder.load_run().identity)  # in the order of its layout
         begin = functools.cache(lambda: sampling.enter_context(self._around_sample()))  # it hashes all the data
 
         def here(structure: Structure, is_copied: bool) -> float | None:
@@ -111,7 +114,7 @@ class Running:
             if a_kernel_has_failed():  # every call would now fail, and the function may hide that
                 return None
             begin()
-            value = Encoding(self._task.space).value(structure)
+            value = Encoding(self._task.space, layout_of(self._request.identity)).value(structure)
             server.files.catch_up()
             with suppress(Exception):  # any object may refuse to be copied
                 value = copy.deepcopy(value) if is_copied else value
@@ -122,11 +125,10 @@ class Running:
             server.files.flush()
             return self._try(Doubt("fails", structure), server.environment, server.lifeline).fitnesses
 
-        assert self.opened
         if server.detached:  # the function would write to them here
             return self._bar.note(f"no score is checked in this program, as {server.detached[0]} is open")
         with sampling:
-            compare(RingFolder(Path(self.opened.dir)), here, in_a_fork, self._bar.note)
+            compare(folder, here, in_a_fork, self._bar.note)
         return self._bar.note(_NO_CUDA) if a_kernel_has_failed() else None
 
     def _raise_doubt(self) -> None:

@@ -26,7 +26,7 @@ class Task:
     has_joined: bool = False  # it runs on a machine that has joined, which has no `scratch`
     began_ns: int = field(default_factory=file_clock_ns)
     # All forks share these, so that an evaluator goes on where the last one left off.
-    children: mmap.mmap | None = None  # how many each slot has bred
+    children: mmap.mmap | None = None  # how many each slot has bred, and which constants a batch has changed
     drawn_from: mmap.mmap | None = None  # whether the function moves each of the generators
 
 

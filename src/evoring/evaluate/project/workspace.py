@@ -24,6 +24,7 @@ from evoring.evaluate.watch.calls import is_text
 from evoring.evaluate.watch.ledger import PRODUCTS, TURNS, UNTRIED, WHOLE, Ledger
 from evoring.evaluate.watch.tree import Listing, Tree, changed_between
 from evoring.migrate.documents import could_be_isolated
+from evoring.model import layout
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import SLOW_REFERENCE_S, Run
 
@@ -36,7 +37,8 @@ class Workspace:
         require_variables(run)
         self.snapshot, self._run, self._evaluators = run.snapshot, run, evaluators
         self._copies: Copies | None = None
-        self.environment: dict[str, str] = {}  # for its workers
+        marks = layout.layout_of(run.identity)
+        self.environment = {layout.VARIABLE: marks} if marks else {}  # for its workers
         self._plan, self._held = Plan(run.snapshot, run.project.inputs), ExitStack()
         if not run.snapshot:
             return
@@ -47,7 +49,7 @@ class Workspace:
             file = self._held.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
             file.write(msgspec.msgpack.encode(self._plan))
             file.flush()
-            self.environment = {VARIABLE: f"/proc/{os.getpid()}/fd/{file.fileno()}"}
+            self.environment |= {VARIABLE: f"/proc/{os.getpid()}/fd/{file.fileno()}"}
         except BaseException as error:
             self.close()
             if isinstance(error, OSError):

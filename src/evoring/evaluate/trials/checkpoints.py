@@ -31,14 +31,14 @@ _STATE = struct.Struct("<d?")
 class Checkpoints:
     def __init__(self, folder: Path, own: int | None = None) -> None:
         """If another evaluation of the structure has the folder, as in a partition, this one works on a copy.
+        A repeat then begins anew, or it would be no second evaluation.
 
         `own` is the `number` that another process of this very evaluation has got.
         """
         first = _furthest(folder) if own is None else own
         for number in itertools.count(first):
             self._folder = _numbered(folder, number)
-            (self._folder / "files").mkdir(parents=True, exist_ok=True)
-            if (lock := _lock(self._folder)) is not None:
+            if (lock := _made_and_locked(self._folder)) is not None:
                 break
             if number == own:
                 lock = os.open(self._folder / "lock", os.O_RDWR | os.O_CREAT, 0o600)
@@ -49,7 +49,7 @@ class Checkpoints:
         self.reads, self.alive = self._folder / "reads", self._folder / "alive"
         self.step, _ = _state(lock)
         self.is_open, self._is_durable, self._is_recorded = True, False, True
-        if number > first and own is None and not os.listdir(self.files):
+        if number > first and own is None and CHECK not in folder.name and not os.listdir(self.files):
             self._copy_from(_numbered(folder, first))
         self.note(self.step)
 
@@ -165,6 +165,15 @@ def _record_in(folder: Path) -> bytes:
     with suppress(FileNotFoundError):
         return (folder / "inputs").read_bytes()
     return b""
+
+
+def _made_and_locked(folder: Path) -> int | None:
+    """Its last user may delete it between the two steps. That is not tried for ever, as a link may lead nowhere."""
+    with suppress(FileNotFoundError):
+        (folder / "files").mkdir(parents=True, exist_ok=True)
+        return _lock(folder)
+    (folder / "files").mkdir(parents=True, exist_ok=True)
+    return _lock(folder)
 
 
 def _lock(folder: Path) -> int | None:

@@ -13,7 +13,7 @@ violation, the only rivals are those that have ended without one.
 
 Each rung is a file of JSON lines, which all evaluators that see the folder append to without a lock. A line that is
 torn or lost changes at most who is pruned. One that was made with other contents of a common file is passed over.
-So are all that were there when a `noted` file changed.
+So are all that were there when a `noted` file changed, and those of another `prune_after`.
 Peers bring each other's lines into their own folders (`peer/search/bulletin.py`).
 """
 
@@ -56,6 +56,7 @@ class Entry(msgspec.Struct, array_like=True):
     stamp: Stamp = ("", "")
     folds: Sequence[float] = ()  # the last score of each; `score` is then their mean
     inputs: Digests = {}  # see `_first_of`
+    first_step: float = 0.0  # of the search that wrote it; 0: not known
 
 
 class Rungs:
@@ -122,9 +123,15 @@ class Rungs:
             with suppress(msgspec.DecodeError, UnicodeError):
                 entry = _decode(line)
                 agrees = all(own.get(key, each) == each for key, each in entry.inputs.items())
-                if agrees and (entry.stamp[0] != names or entry.stamp[1] == contents):
+                if agrees and (entry.stamp[0] != names or entry.stamp[1] == contents) and self._is_at(name, entry):
                     entries[entry.id] = entry
         return list(entries.values())
+
+    def _is_at(self, name: str, entry: Entry) -> bool:
+        """With another `prune_after`, a rung of this number lies at another step."""
+        if not name.isdecimal() or entry.first_step:
+            return not name.isdecimal() or entry.first_step == self._first_step
+        return name == str(self.rung_of(entry.step)) != str(self.rung_of(entry.step - 1))
 
     def _cleared(self) -> set[str]:
         folder = self._folder
@@ -136,6 +143,7 @@ class Rungs:
     ) -> None:
         shown = msgspec.Raw(structure if len(structure) <= STRUCTURE_BYTES else b"null")
         entry = Entry(id, step, score, shown, _stamp_of(inputs := self._inputs()), folds, _first_of(inputs))
+        entry.first_step = self._first_step
         self._cleared()  # first, since this report may be the first on new data
         _add(self._folder / name, msgspec.json.encode(entry))
         if self._noted:

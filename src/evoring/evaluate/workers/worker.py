@@ -424,7 +424,9 @@ class Worker:
         os.environ[protocol.CHECKING] = "1"
         self._channel.words[RUNNING_JOB] = CHECK_JOB
         peer = os.environ.get("EVORING_PEER", "-1").replace("-1", os.uname().nodename)
-        self._trials.begin(claimed.id, None, f"{CHECK}{peer}-{self._inputs.code}")  # no other's checkpoints will do
+        # Only an exact repeat that was cut short may resume, and only its own checkpoints.
+        own = os.urandom(8).hex() if self._settings.noisy else self._inputs.code
+        self._trials.begin(claimed.id, None, f"{CHECK}{peer}-{own}")
         try:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code

@@ -36,6 +36,7 @@ from evoring.model.record import Record, Traits
 from evoring.model.rows import Evaluation
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Run
 from evoring.optimize import outcome
+from evoring.optimize.refuted import corrected
 from evoring.optimize.reports import Request
 from evoring.optimize.resuming import additions, inputs, reads
 from evoring.optimize.resuming.identities import run_in, voucher_for
@@ -235,7 +236,7 @@ def in_words(changed: list[str]) -> str | None:
 
 def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:
     with suppress(InvalidInput):  # no peer has run
-        return list(itertools.islice(gathered.history_in(run, folder), ROWS_READ))
+        return list(corrected(list(itertools.islice(gathered.history_in(run, folder), ROWS_READ)), run.problem))
     return []
 
 
@@ -245,9 +246,14 @@ def repeatable(run: Run, rows: list[Evaluation]) -> list[Evaluation]:
 
 
 def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> tuple[list[Sample], list[Traits]]:
-    """The best and random others. A noisy best is a lucky draw, which would not be repeated."""
+    """The best and random others. A noisy best is a lucky draw, which would not be repeated.
+
+    With large arrays, a noisy search may have no other rows that can be repeated than the draws of its baseline.
+    """
     scored: list[tuple[Candidate | Evaluation, float]] = [(row, row.fitness) for row in rows if row.fitness is not None]
-    scored = [each for each in scored if not (run.problem.noisy and getattr(each[0], "purpose", "") == "check")]
+    if run.problem.noisy:
+        searched = [each for each in scored if getattr(each[0], "purpose", "") != "check"]
+        scored = searched or sorted(scored, key=lambda each: getattr(each[0], "time", 0.0))[:SAMPLES]
     scored = random.sample(scored, min(SAMPLES, len(scored)))
     if not run.problem.noisy:
         with suppress(InvalidInput, NotFound):  # no peer has run, or nothing has succeeded

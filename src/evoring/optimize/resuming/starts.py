@@ -19,6 +19,7 @@ from evoring.model.record import Traits
 from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings, Search
 from evoring.optimize import outcome
+from evoring.optimize.refuted import corrected
 from evoring.optimize.reports import Earlier
 from evoring.optimize.resuming.identities import Identities
 from evoring.optimize.resuming.prints import Prints
@@ -121,8 +122,8 @@ def _results_in(folder: RingFolder) -> tuple[Results, float]:
         if not any(row.violation for row in gathered.history_in(run, folder)):
             raise
     results: Results = {}
-    count, total_s = 0, 0.0
-    rows: Iterable[Candidate | Evaluation] = itertools.chain(leaders, gathered.history_in(run, folder))
+    count, total_s, history = 0, 0.0, corrected(gathered.history_in(run, folder), run.problem)
+    rows: Iterable[Candidate | Evaluation] = itertools.chain(leaders, history)
     for row in rows:
         if row.fitness is not None and row.id not in results:
             results[row.id] = row.fitness, row.structure, row.metrics, Traits(row.objectives, row.niche, row.violation)

@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from evoring.model import limits
 from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput, OutsideTheSpace
+from evoring.model.layout import layout_of, mark_of
 from evoring.optimize.space import MAX_PARAMETERS, Array, Choice, Float, Int, List, Space
 from evoring.optimize.spaces import constants
 from evoring.optimize.spaces.constants import Constant
@@ -49,7 +50,21 @@ class Axis(NamedTuple):
 
 
 class Encoding:
-    def __init__(self, space: Space) -> None:
+    def __init__(self, space: Space, layout: str = "") -> None:
+        """The `layout` of a run orders the axes and the large arrays. Without, the keys of each dict do."""
+        self._places: dict[str, int] = {}  # of the fields that the layout names, by their paths
+        self._build_any(space)
+        places = {mark: at for at, mark in enumerate(layout.split())}
+        if places and layout != layout_of(self.description):
+            for field, parts in self._fields.items():
+                if known := [places[mark] for path, _ in parts if (mark := mark_of(path)) in places]:
+                    self._places[field] = min(known)
+            self._build_any(space)
+
+    def laid_out(self, layout: str) -> "Encoding":
+        return self if layout == layout_of(self.description) else Encoding(self._space, layout)
+
+    def _build_any(self, space: Space) -> None:
         self.large: LargeArrays | None = None
         try:
             self._build(space)
@@ -68,10 +83,11 @@ class Encoding:
         self.objects: dict[str, object] = {}  # the constants that the description only names
         self._tables: list[Table] = []  # that can do without their keys
         self._parts: list[tuple[str, Part]] = []  # with their paths
+        self._fields: dict[str, list[tuple[str, Part]]] = {}  # those within each field of a table, by its path
         self._space = space
         self.root = self._compile(space, "space", None)
-        fixed = (part.object for _, part in self._parts if isinstance(part, Fixed))
-        self._mutable = {id(each) for each in fixed if not constants.is_stateless(each)}
+        self.constants = [part.object for _, part in self._parts if isinstance(part, Fixed)]
+        self._mutable = {id(each) for each in self.constants if not constants.is_stateless(each)}
         if not (self.axes or self.large):
             raise InvalidInput("the space has nothing to search; put a Float, an Int, a Choice or a List in it")
         if self.root.most_bytes() > limits.STRUCTURE_BYTES:
@@ -145,6 +161,16 @@ class Encoding:
         self._parts.append((path, part := self._part_for(space, path, used_if)))
         return part
 
+    def _compile_fields(self, spaces: dict[str, Space], path: str, used_if: Condition | None) -> dict[str, Part]:
+        """One that the layout does not name keeps its place, as it may only have been renamed."""
+        places = {name: self._places[field] for name in spaces if (field := f"{path}.{name}") in self._places}
+        in_order, fields = iter(sorted(places, key=places.__getitem__)), dict[str, Part]()
+        for name in [next(in_order) if each in places else each for each in spaces]:
+            start = len(self._parts)
+            fields[name] = self._compile(spaces[name], f"{path}.{name}", used_if)
+            self._fields[f"{path}.{name}"] = self._parts[start:]
+        return {name: fields[name] for name in spaces}
+
     def _part_for(self, space: Space, path: str, used_if: Condition | None) -> Part:
         axis = len(self.axes)
         match space:
@@ -173,8 +199,7 @@ class Encoding:
                 names = [key if type(key) is str else constants.name_of(key) for key in map(_plain_key, space)]
                 if len(set(names)) < len(names):
                     raise InvalidInput(f"{path} has two keys that are written alike")
-                named = dict(zip(names, space.values(), strict=True))
-                fields = {name: self._compile(each, f"{path}.{name}", used_if) for name, each in named.items()}
+                fields = self._compile_fields(dict(zip(names, space.values(), strict=True)), path, used_if)
                 table = Table(fields, list(space), path)
                 self._tables.append(table)
                 return table
@@ -209,7 +234,7 @@ class Encoding:
                 f"{path} is a {type(template).__name__} that holds {parameter}, which cannot be searched there. Put "
                 "parameters in a dict, list, tuple or dataclass, and build the object in the function"
             )
-        fields = {name: self._compile(each, f"{path}.{name}", used_if) for name, each in values.items()}
+        fields = self._compile_fields(values, path, used_if)
         return Instance(fields, list(fields), path, template=template)
 
     def _choice(self, options: list[Space], path: str, used_if: Condition | None) -> Part:

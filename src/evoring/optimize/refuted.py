@@ -1,0 +1,38 @@
+"""The history keeps the first row of a fluke. Its repeats, which are rows too, say what the function gives."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from evoring.evaluate.problem import is_close
+from evoring.model.rows import Evaluation
+from evoring.model.search import ProblemSettings
+
+
+def corrected(rows: Iterable[Evaluation], problem: ProblemSettings) -> Iterator[Evaluation]:
+    """The rows, each refuted one with the outcome of its repeats. It reads them twice."""
+    repeats: dict[str, list[Evaluation]] = {}
+    for row in () if problem.noisy else rows:
+        if row.purpose == "check" and row.outcome in ("ok", "infeasible"):
+            repeats.setdefault(row.id, []).append(row)
+    for row in rows:
+        is_repeated = row.id in repeats and row.fitness is not None and row.purpose != "check"
+        yield _after(row, repeats[row.id], problem.tolerance) if is_repeated else row
+
+
+def _after(first: Evaluation, repeats: Sequence[Evaluation], tolerance: float) -> Evaluation:
+    """It stands unless no repeat gives its score, and two agree on another outcome."""
+
+    def agree(one: Evaluation, other: Evaluation) -> bool:
+        if one.fitness is None or other.fitness is None:
+            return one.outcome == other.outcome
+        return is_close(one.fitness, other.fitness, tolerance)
+
+    if any(agree(first, each) for each in repeats):
+        return first
+    for at, again in enumerate(repeats):
+        if any(agree(again, each) for each in repeats[:at]):
+            names = "fitness", "metrics", "outcome", "objectives", "niche", "violation"
+            error = f"its first score, {first.fitness!r}, did not repeat"
+            return replace(first, error=error, **{name: getattr(again, name) for name in names})
+    return first
