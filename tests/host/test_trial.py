@@ -211,5 +211,6 @@ def test_a_folder_that_its_last_user_deletes_meanwhile_is_made_again(tmp_path, m
         return lock(folder)
 
     monkeypatch.setattr(checkpoints, "_lock", after_the_deletion)
-    assert (second := Checkpoints(tmp_path / "ab")).files.is_dir()
+    second = Checkpoints(tmp_path / "ab")
+    assert second.files.is_dir()
     second.close(keep=False)

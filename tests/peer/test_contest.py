@@ -92,3 +92,20 @@ def test_a_centre_without_rivals_that_mostly_fails_does_not_replace_the_winner()
     alone = Contest(winner=Measured(b"old", b"0", -1.0, 0.1, 100, 0), arms=(Arm(b"new"),), rounds=(5,))
     assert alone.after_measuring([2.0, 3.0, None, None, None], b"1", 1.0).winner.id == b"old"
     assert alone.after_measuring([2.0, 3.0, 4.0, None, None], b"1", 1.0).winner.id == b"new"
+
+
+def test_a_contest_that_a_stop_cut_short_is_made_up_for_once_the_run_goes_on():
+    first = Contest(arms=(Arm(b""),), repeats=21, evaluations=800)
+    assert not budget.at_the_end(first, budget.Pace(850, 6, 6, 3.0), is_stopped=True)
+    assert budget.during_the_run(first.ended(), 2800, False)
+
+
+@pytest.mark.parametrize("evaluation_s", [1e-3, 60.0])
+@pytest.mark.parametrize("evaluations", [20_001, 24_000])
+@pytest.mark.parametrize(("lead", "wins"), [(0.3, False), (3.0, True)])
+def test_further_work_ends_with_a_contest_in_which_a_clear_lead_wins(evaluation_s, evaluations, lead, wins):
+    sure = Measured(b"old", b"0", 0.0, 0.1, 100, 0)
+    earlier = Contest(closed=0, closes=1, winner=sure, repeats=600, evaluations=20_000)
+    plan = budget.at_the_end(earlier, budget.Pace(evaluations, 1, 2, evaluation_s), is_stopped=False)
+    ended = played(earlier.begun(IDS[:3], plan, 1.0), lambda id: 0.0 if id == b"old" else lead)
+    assert ended.closed == 1 and (ended.winner.mean == lead if wins else ended.winner == sure)

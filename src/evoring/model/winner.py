@@ -14,6 +14,9 @@ ONE_DRAW = (
 )
 
 
+Stamp = tuple[float, int]  # a result's score and checksum. Of a structure's results, its id names the highest
+
+
 class Measured(msgspec.Struct, frozen=True):
     """A winner, and the repeats that were made after it had been chosen. The register and backups store it."""
 
@@ -23,6 +26,11 @@ class Measured(msgspec.Struct, frozen=True):
     standard_error: float
     repeats: int  # in the mean
     failures: int
+    result: Stamp | None = None  # whose weights were scored; None if the repeats were of the structure
+
+    def is_displaced_by(self, score: float, checksum: int = 0) -> bool:
+        """Whether its id names other weights than the measured ones, once it has such a result."""
+        return self.result is not None and (score, checksum) > self.result
 
     def view(self) -> views.Winner:
         figures = self.mean, self.standard_error, self.repeats, self.failures

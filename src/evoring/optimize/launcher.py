@@ -273,7 +273,7 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
     read = inputs.with_present_listings(outcome.saved_function(folder).read)
     result = outcome.stored(folder) if request.reevaluations != 0 else None
     baseline = baseline_of(run, folder.all_data())
-    if result is None or (request.reevaluations is None and (result.has_a_winner or baseline.is_cached)):
+    if result is None or (request.reevaluations is None and (result.has_a_winner or _is_cached(folder, run))):
         _require_unchanged(read)
         _note_failed_repeats(result.reevaluated if result else [])
         return
@@ -288,6 +288,11 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         _require_unchanged(read)
         _note_failed_repeats(ranking)
         outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
+
+
+def _is_cached(folder: RingFolder, run: Run) -> bool:
+    with gathered.source_of(run, folder) as source:
+        return source.seal.is_one_draw or baseline_of(run, folder.all_data()).is_cached
 
 
 def _note_failed_repeats(ranking: list[Reevaluated]) -> None:

@@ -236,7 +236,9 @@ class PeerApi:
         if node.ctx.run.problem.noisy and not node.register.caught_up:
             return None
         contest = node.register.run_state.contest
-        return winner_of(contest.winner if contest else None, best, node.ctx.run.problem)
+        measured = contest.winner if contest else None
+        is_displaced = measured and (label := node.index.get(measured.id)) and measured.is_displaced_by(label.score)
+        return winner_of(None if is_displaced else measured, best, node.ctx.run.problem)
 
     @_in_the_node
     async def top(self, k: int, partial: bool = False) -> views.Top:

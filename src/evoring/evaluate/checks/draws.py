@@ -3,21 +3,26 @@
 A worker makes one between two jobs, as it does a check. So it is never pruned, resumes no checkpoint of the search, and
 is in no spool and no count. It stands only if the check vouches for what it has read, and if a test that follows it
 finds that the machine's scores have not shifted.
+
+The baseline shows a cache of scores only if its structure has noise. So draws that look cached are tested too.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from operator import length_hint
 
+from evoring.evaluate.checks import noise
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.drafts import LACKS_WEIGHTS
 from evoring.evaluate.checks.reproduction import Subject
 from evoring.evaluate.checks.samples import Sample
+from evoring.evaluate.checks.shift_test import Draw
 from evoring.evaluate.problem import ANY_SCORE
 from evoring.evaluate.watch.fingerprints import Fingerprints
 from evoring.peer.orders import WITHDRAWN, Failed
 
 LOOK_S, LOOKS = 0.02, 500  # for a worker that is being replaced
+NEW_PROCESSES = 4  # whose first draws may all be the same by chance
 
 
 class Draws:
@@ -31,7 +36,7 @@ class Draws:
         if self._check and self._check.shifts.baseline.is_cached:
             return None
         drawn: dict[bytes, list[float | None]] = {}
-        turns, inheriting = iter(samples), set[bytes]()
+        turns, inheriting, own = iter(samples), set[bytes](), dict[Subject, list[float | None]]()
 
         async def work(worker: Subject, is_ready: Callable[[], bool]) -> None:
             while await _comes_true(is_ready, lambda: not length_hint(turns)) and (sample := next(turns, None)):
@@ -40,9 +45,10 @@ class Draws:
                 if inheriting or not found:
                     break
                 drawn.setdefault(sample[0].id, []).extend(found)
+                own.setdefault(worker, []).extend(found)
 
         await asyncio.gather(*(work(*each) for each in self._workers))
-        if inheriting:
+        if inheriting or (len(drawn) == 1 and await _are_cached(own, next(s for s in samples if s[0].id in drawn))):
             return None
         if self._check and drawn:
             await self._check.shifts.verify(again=True)
@@ -61,6 +67,23 @@ class Draws:
                 return []
             self._vouched = found.inputs
         return [None if found.record.violation else found.record.fitness]
+
+
+async def _are_cached(draws: Mapping[Subject, list[float | None]], sample: Sample) -> bool:
+    """Whether each process keeps to one score, and two keep to different ones."""
+    seen = {sample[0].fitness, *(score for each in draws.values() for score in each)}
+    repeated = [each for each in draws.values() if len(each) > 1]
+    if None in seen or len(seen) == 1 or not repeated or any(len({*each}) > 1 for each in repeated):
+        return False
+    different = list({each[0]: worker for worker, each in draws.items()}.values())[:2]
+    kept = set[Draw]()
+    for worker, is_as_it_is in [*((each, True) for each in different), *[(different[0], False)] * NEW_PROCESSES]:
+        await asyncio.wait([task := worker.spawn(noise.first_draws(worker, sample, is_as_it_is))])
+        if task.cancelled() or len(scores := {*task.result()}) != 1:
+            return False
+        if len(kept := kept | scores) > 1:
+            return True
+    return False
 
 
 async def _comes_true(condition: Callable[[], bool], is_needless: Callable[[], bool]) -> bool:

@@ -7,6 +7,7 @@ from collections import Counter
 import msgspec
 
 from evoring.evaluate.checks.reproduction import Subject
+from evoring.evaluate.checks.samples import Sample
 from evoring.evaluate.checks.shift_test import Draw
 from evoring.evaluate.problem import ANY_SCORE
 from evoring.model.candidate import Result, structure_id
@@ -50,14 +51,14 @@ def scores_of(record: Record) -> Draw:
     return tuple(record.traits.objectives) if record.traits and record.traits.objectives else (record.fitness,)
 
 
-async def draw(worker: Subject, subject: Record) -> Draw | None:
-    found = await worker.repeat((subject,), ANY_SCORE)
+async def draw(worker: Subject, *sample: Record) -> Draw | None:
+    found = await worker.repeat(sample, ANY_SCORE)
     return None if isinstance(found, Failed) else scores_of(found.record)
 
 
 async def kind_of_noise(worker: Subject, subject: Record, is_new: bool = False) -> Noise:
     """It compares the first draws of new processes. Continuous noise takes two of each, in two processes."""
-    one, other = await _first_draws(worker, subject, is_new), await _first_draws(worker, subject)
+    one, other = await first_draws(worker, (subject,), is_new), await first_draws(worker, (subject,))
     if not (one and other):
         return Noise.UNKNOWN
     if len(one) == len(other) == STEADY and len({*one}) == len({*other}) == 1:
@@ -75,13 +76,13 @@ async def kind_of_noise(worker: Subject, subject: Record, is_new: bool = False) 
     return Noise.SAME_STREAM if _chance_of_order(other) <= COINCIDENCE else Noise.FRESH
 
 
-async def _first_draws(worker: Subject, subject: Record, is_new: bool = False) -> list[Draw]:
+async def first_draws(worker: Subject, sample: Sample, is_new: bool = False) -> list[Draw]:
     """Of a new process, until one differs. Empty if one fails."""
     if not is_new:
         worker.renew()
     draws: list[Draw] = []
     while len(draws) < STEADY and len({*draws}) < 2:
-        if (found := await draw(worker, subject)) is None:
+        if (found := await draw(worker, *sample)) is None:
             return []
         draws.append(found)
     return draws

@@ -7,7 +7,7 @@ See journal/noisy-winner.md.
 
 from typing import NamedTuple
 
-from evoring.peer.winner.contest import NO_END, Contest, Plan, measuring
+from evoring.peer.winner.contest import NO_END, Contest, Plan
 
 SHARE = 0.03
 SHORT_SHARE, SHORT_REPEATS = 0.1, 128
@@ -33,11 +33,12 @@ def allowed(evaluations: int, batch: int = 1) -> float:
 
 
 def during_the_run(contest: Contest, evaluations: int, may_have_its_target: bool, batch: int = 1) -> Plan | None:
-    """None unless one is due. A winner, or a single draw beyond the target, calls for one once the run has doubled."""
+    """None unless one is due. An earlier one, or a draw beyond the target, calls for one once the run has doubled."""
     earned = int((allowed(evaluations, batch) - allowed(contest.evaluations, batch)) / 2)
     is_due = earned >= max(PER_PEER, min(GROWTH * contest.repeats, MOST))
     is_due &= evaluations >= SPACING * contest.evaluations
-    if not (is_due or ((may_have_its_target or contest.winner) and evaluations > 2 * contest.evaluations)):
+    is_wanted = may_have_its_target or contest.winner or (contest.repeats and not contest.inherits)
+    if not (is_due or (is_wanted and evaluations > 2 * contest.evaluations)):
         return None
     size = max(LEAST, min(earned, MOST))
     return Plan(size, max(2, size // PER_PEER), PER_PEER)
@@ -53,13 +54,14 @@ def for_a_centre(contest: Contest, evaluations: int, batch: int = 1) -> int:
 
 def at_the_end(contest: Contest, pace: Pace, is_stopped: bool) -> Plan | None:
     """None if it would be too small, or too slow, unless the winner is stale or the end has cut a contest short.
+    After a continuation, any further result makes it stale.
 
     The search has ended, so the evaluators that have no part in a round idle. It may therefore take only as long as
     all of them would need for the repeats that are left.
     """
     left = allowed(pace.evaluations, pace.batch) - contest.repeats
-    if contest.closed > NO_END and left < PER_PEER and pace.evaluations > SPACING * contest.evaluations:
-        # An earlier end has used them up.
+    has_gone_on = contest.closed > NO_END and pace.evaluations > contest.evaluations
+    if has_gone_on and left < PER_PEER:  # an earlier end has used them up
         left = max(PER_PEER, allowed(pace.evaluations - contest.evaluations, pace.batch))
     waves = max(left / pace.evaluators, ENDING_S / pace.evaluation_s)  # evaluations, one after another
     waves = min(waves, STOPPING_S / pace.evaluation_s) if is_stopped else waves
@@ -67,8 +69,7 @@ def at_the_end(contest: Contest, pace: Pace, is_stopped: bool) -> Plan | None:
     per_peer = int(max(1, min(draws / 3 - TEST_DRAWS, PER_PEER)))
     size = int(min(left, MOST, draws * pace.peers * per_peer / (per_peer + TEST_DRAWS)))
     rounds = int(min(waves, draws / (per_peer + TEST_DRAWS), max(2, size // PER_PEER)))
-    is_less_sure = contest.winner is not None and 2 * measuring(size) < contest.winner.repeats
-    if size >= LEAST and rounds >= 2 and not is_less_sure:
+    if size >= LEAST and rounds >= 2:
         return Plan(size, rounds, per_peer)
-    is_stale = contest.arms or (contest.winner and pace.evaluations > STALE * contest.evaluations)
+    is_stale = contest.arms or (contest.winner and (has_gone_on or pace.evaluations > STALE * contest.evaluations))
     return Plan(max(LEAST, size, int(min(left, 2 * pace.evaluators))), 2, 1) if is_stale and not is_stopped else None

@@ -7,6 +7,10 @@ Which one depends on no score. The winner's figure is of the last round alone, w
 The last winner enters the next contest with its mean, and stays until the round that chooses. If it wins again, it is
 measured anew, since its old mean has then played a part.
 
+If the last contest is far smaller than the winner's, only a rival that is clearly ahead takes the winner's place.
+
+A winner whose id has come to name other weights is dropped, and those are measured.
+
 While a distribution's samples do better than ever, its centre has no rivals, and the one round measures it.
 """
 
@@ -17,12 +21,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from evoring.model import halving
-from evoring.model.winner import Measured
+from evoring.model.winner import Measured, Stamp
 from evoring.peer.rpc.calls import Message
 
 MOST_ARMS = 64  # as every quorum round carries them
 MEASURING_SHARE, LEAST_MEASURING = 0.3, 32
 NO_END = -1
+CLEAR_ERRORS = 2
 
 Scores = Sequence[float | None]  # None stands for a repeat that failed
 
@@ -67,6 +72,7 @@ class Contest(Message, frozen=True):
     takeovers: int = 0  # by another hub
     per_peer: int = 1
     merit: float | None = None  # the greatest that a distribution had when its centre was measured without rivals
+    has_varied: bool = False  # a repeat has differed from its leader's first score, so no cache holds them all
 
     @property
     def order(self) -> tuple[int, int, int]:
@@ -100,9 +106,25 @@ class Contest(Message, frozen=True):
             staying[-1] = next((arm for arm in arms[len(staying) :] if arm.id == self.winner.id), staying[-1])
         repeats = self.repeats + sum(map(len, drawn.values()))
         following = replace(self, repeats=repeats, arms=tuple(staying), rounds=self.rounds[1:])
-        return following if arms[0].repeats else following.ended()
+        return following if arms[0].repeats and (left or self._is_worth_measuring(arms[0])) else following.ended()
 
-    def after_measuring(self, drawn: Scores, structure: bytes, sign: float) -> "Contest":
+    def _is_worth_measuring(self, chosen: Arm) -> bool:
+        last = self.winner
+        if not last or self.closes == NO_END or 2 * self.rounds[-1] >= last.repeats:
+            return True
+        error = last.standard_error * math.sqrt(1 + last.repeats / chosen.repeats)
+        mean = next((arm.mean for arm in self.arms if arm.id == last.id), -math.inf)
+        return chosen.id != last.id and chosen.mean - CLEAR_ERRORS * error > mean
+
+    def without_the_winner(self) -> "Contest":
+        """Its id goes on without its scores, in the contest under way or in one of its own."""
+        assert self.winner
+        anew, size = Arm(self.winner.id), min(self.winner.repeats, LEAST_MEASURING)
+        if self.arms:
+            return replace(self, winner=None, arms=tuple(anew if arm.id == anew.id else arm for arm in self.arms))
+        return replace(self, winner=None, arms=(anew,), rounds=(size,), takeovers=0, per_peer=1)
+
+    def after_measuring(self, drawn: Scores, structure: bytes, sign: float, result: Stamp | None = None) -> "Contest":
         """With too few scores for an error, the last winner stays. So it does if only this one mostly fails."""
         fresh = halving.measure(halving.Arm(0), list(drawn))
         following = replace(self, repeats=self.repeats + len(drawn)).ended()
@@ -110,7 +132,7 @@ class Contest(Message, frozen=True):
         if (error := fresh.standard_error) is None or (is_worse and last and last.id != self.arms[0].id):
             return following
         figures = fresh.mean * sign + 0.0, error, len(fresh.scores), fresh.failures
-        return replace(following, winner=Measured(self.arms[0].id, structure, *figures), inherits=False)
+        return replace(following, winner=Measured(self.arms[0].id, structure, *figures, result), inherits=False)
 
     def ended(self) -> "Contest":
         return replace(self, closed=max(self.closed, self.closes), arms=(), rounds=())

@@ -17,8 +17,9 @@ from msgspec.structs import replace
 
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.generations import Centre
+from evoring.model.winner import Stamp
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.lookup import Lookup
+from evoring.peer.archive.lookup import Lookup, Summary
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.writes import Writer
 from evoring.peer.consensus.register import Register
@@ -28,7 +29,7 @@ from evoring.peer.rpc.hubs import Hub, usual_hub
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, now
 from evoring.peer.winner import budget
-from evoring.peer.winner.contest import MOST_ARMS, NO_END, Arm, Contest, Plan
+from evoring.peer.winner.contest import MOST_ARMS, NO_END, Arm, Contest, Plan, Scores
 from evoring.peer.winner.repeats import TRIES, Repeats
 
 LOOK_EVERY_S, CENTRE_LOOK_S = 1.0, 0.25
@@ -125,6 +126,8 @@ class Contests:
             return None
         if ending != NO_END and (contest.closes != ending or self._is_overdue):
             return partial(self._begin_the_last, replace(contest, closes=ending))
+        if (last := contest.winner) and (label := self._index.get(last.id)) and last.is_displaced_by(label.score):
+            return partial(self._drop_the_winner, contest)
         if contest.arms:
             return partial(self._play if contest.nonce == self._ctx.session else self._take_over, contest)
         if run_state.stop_reason:
@@ -146,11 +149,22 @@ class Contests:
         return budget.Pace(evaluations, len(peers), evaluators, evaluation_s, batch)
 
     async def _begin_the_last(self, contest: Contest) -> Contest:
-        plan = budget.at_the_end(contest, self._pace(), self._register.run_state.stop_asked)
+        if (last := contest.winner) and last.result:
+            with suppress(NotFound, Unsure):
+                if last.is_displaced_by(*self._stamp((await self._lookup.find(last.id)).summary)):
+                    contest = contest.without_the_winner()
+        plan = budget.at_the_end(contest, pace := self._pace(), self._register.run_state.stop_asked)
         if plan is None or self._is_overdue:
-            return contest.ended()
+            is_nearly_over = contest.is_measuring and not contest.winner and pace.evaluation_s < budget.STOPPING_S
+            return contest if is_nearly_over and not self._is_overdue else contest.ended()
         await self._polls.refresh()
         return await self._begin(contest, plan) if self._index.ranking else contest.ended()
+
+    async def _drop_the_winner(self, contest: Contest) -> Contest:
+        return contest.without_the_winner()
+
+    def _stamp(self, summary: Summary) -> Stamp:
+        return summary.fitness * self._ctx.sign + 0.0, summary.checksum
 
     async def _begin(self, contest: Contest, plan: Plan) -> Contest:
         if not (leaders := [label.id for label in reversed(self._index.ranking[-MOST_ARMS:])]):
@@ -179,37 +193,46 @@ class Contests:
 
     async def _play(self, contest: Contest) -> Contest:
         chosen = contest.arms[0].id
-        structure = await self._keep(chosen, contest) if contest.is_measuring else b""
-        if structure is None:
+        if (kept := await self._keep(chosen, contest) if contest.is_measuring else (b"", None)) is None:
             return contest.ended()
+        structure, result = kept
         if contest.is_measuring:
             self._ctx.log("chosen", id=chosen.hex())
-        drawn = await self._repeats.make(contest, self._pace().evaluation_s)
-        if drawn is None:
+        drawn = await self._repeats.make(contest, self._pace().evaluation_s, result)
+        if drawn and any(map(self._differ, drawn, drawn.values())):
+            contest = replace(contest, has_varied=True)
+        if drawn is None or (contest.is_measuring and not contest.has_varied and len(drawn[chosen]) > 1):
             return replace(contest.ended(), winner=None, inherits=True)
         if not contest.is_measuring:
             return contest.after_choosing(drawn)
-        following = contest.after_measuring(drawn[chosen], structure, self._ctx.sign)
+        following = contest.after_measuring(drawn[chosen], structure, self._ctx.sign, result)
         if (winner := following.winner) and winner is not contest.winner:
             self._ctx.log("measured", id=chosen.hex(), mean=winner.mean, repeats=winner.repeats)
         return following
 
-    async def _keep(self, id: bytes, contest: Contest) -> bytes | None:
-        """Pins it, so that no lucky draw displaces it, and its owner archives it (P1). Gives its structure.
+    def _differ(self, id: bytes, scores: Scores) -> bool:
+        """From each other, or from that leader's first. A failure differs too."""
+        label = self._index.get(id)
+        return None in scores or len({*scores, *([label.score] if label else [])}) > 1
 
-        None if it cannot be kept. The finish archives every leader anyway.
+    async def _keep(self, id: bytes, contest: Contest) -> tuple[bytes, Stamp | None] | None:
+        """Pins it, so that no lucky draw displaces it, and its owner archives it (P1).
+
+        Gives its structure, and which result is to be repeated. None if it cannot be kept. The finish archives every
+        leader anyway.
         """
-        if contest.winner and contest.winner.id == id:
-            return contest.winner.structure
+        is_pinned, are_of_weights = contest.winner and contest.winner.id == id, self._repeats.are_of_weights
+        if contest.winner and is_pinned and not are_of_weights:
+            return contest.winner.structure, None
         for attempt in range(TRIES):
             await asyncio.sleep(attempt * LOOK_EVERY_S)
             with suppress(NotFound, Unsure):
                 found, peers = await self._lookup.find(id), list(self._writer.nearest(id))
-                structure = found.summary.structure
-                if found.archived and not self._index.get(id):  # a centre, which need not be a leader
-                    return structure
+                kept = found.summary.structure, self._stamp(found.summary) if are_of_weights else None
+                if is_pinned or (found.archived and not self._index.get(id)):  # a centre need not be a leader
+                    return kept
                 if label := self._index.get(id):
                     holders = (await self._writer.raise_retention([label], peers, Retention.PINNED)).get(id, [])
                     if 2 * len(holders) > len(peers) or contest.closes != NO_END:
-                        return structure
+                        return kept
         return None

@@ -15,7 +15,7 @@ from msgspec import field
 from evoring.model.candidate import Result
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record, seal
-from evoring.model.winner import inherits
+from evoring.model.winner import Stamp, inherits
 from evoring.peer.archive.lookup import Lookup
 from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
@@ -42,6 +42,7 @@ class AskBatch(Request[Batch], frozen=True):
     step: int  # of the contest
     nonce: int
     counts: dict[bytes, int]  # by id; empty if it only asks again
+    result: Stamp | None = None  # no other of that id will do
 
 
 class Repeats:
@@ -55,12 +56,18 @@ class Repeats:
         ctx.rpc.serve(AskBatch, self._on_ask)
         register.listeners.append(self._drop_earlier_rounds)
 
+    @property
+    def are_of_weights(self) -> bool:
+        return self._evaluator.rescores
+
     def evaluators(self, without: PeerSet = NOBODY) -> dict[int, int]:
         """How many each peer has that can be asked."""
         able = self._ctx.members.up & self._ctx.config.staying
         return {peer: self._ctx.config.place_of(peer).capacity for peer in able - without or able or [self._ctx.me]}
 
-    async def make(self, contest: Contest, evaluation_s: float) -> dict[bytes, list[float | None]] | None:
+    async def make(
+        self, contest: Contest, evaluation_s: float, result: Stamp | None = None
+    ) -> dict[bytes, list[float | None]] | None:
         """The scores of its next round by id, which may be too few. None if a leader cannot be repeated."""
         wanted, failed, sign = contest.wanted(), NOBODY, self._ctx.sign
         scores: dict[bytes, list[float | None]] = {id: [] for id in wanted}
@@ -75,7 +82,7 @@ class Repeats:
             for peer, id in zip(itertools.cycle(turns), lacking):
                 shares.setdefault(peer, Counter())[id] += 1
             patience_s = PATIENCE_S + SLOWER * evaluation_s * math.ceil(len(lacking) / len(turns))
-            asked = (self._ask(peer, contest.step, dict(counts), patience_s) for peer, counts in shares.items())
+            asked = (self._ask(peer, contest.step, dict(counts), result, patience_s) for peer, counts in shares.items())
             for peer, batch in zip(shares, await asyncio.gather(*map(self._ctx.spawn, asked)), strict=True):
                 if batch.inherits:
                     return None
@@ -84,10 +91,14 @@ class Repeats:
                 failed |= peerset.of([peer] * (sum(map(len, batch.fitness.values())) < shares[peer].total()))
         return scores
 
-    async def _ask(self, peer: int, step: int, counts: dict[bytes, int], patience_s: float) -> Batch:
+    async def _ask(
+        self, peer: int, step: int, counts: dict[bytes, int], result: Stamp | None, patience_s: float
+    ) -> Batch:
         nonce = self._ctx.rng.getrandbits(62)
         for poll in range(math.ceil(patience_s / POLL_S)):
-            batch = await self._ctx.rpc.call(peer, AskBatch(step, nonce, {} if poll else counts), 2 * POLL_S, TRIES)
+            batch = await self._ctx.rpc.call(
+                peer, AskBatch(step, nonce, {} if poll else counts, result), 2 * POLL_S, TRIES
+            )
             if not (batch and batch.is_pending):
                 return batch or Batch()
         return Batch()
@@ -96,15 +107,15 @@ class Repeats:
         if (key := (request.step, request.nonce)) not in self._batches:
             if not request.counts:  # this process did not begin it, or has dropped it
                 return Batch()
-            self._batches[key] = self._ctx.spawn(self._repeat(request.counts))
+            self._batches[key] = self._ctx.spawn(self._repeat(request.counts, request.result))
         await asyncio.wait([task := self._batches[key]], timeout=POLL_S)
         return Batch() if task.cancelled() else task.result() if task.done() else Batch(is_pending=True)
 
-    async def _repeat(self, counts: dict[bytes, int]) -> Batch:
+    async def _repeat(self, counts: dict[bytes, int], result: Stamp | None) -> Batch:
         if not await within(POLL_S, self._ctx.has_passed.wait()):
             return Batch()
         async with AsyncExitStack() as held:
-            found = await asyncio.gather(*(self._sample(id, held) for id in counts))
+            found = await asyncio.gather(*(self._sample(id, result, held) for id in counts))
             if () in found:
                 return Batch(inherits=True)
             samples = [sample for sample in found if sample for _ in range(counts[sample[0].id])]
@@ -112,7 +123,7 @@ class Repeats:
             drawn = await self._evaluator.draw(samples)
             return Batch(inherits=True) if drawn is None else Batch(drawn)
 
-    async def _sample(self, id: bytes, held: AsyncExitStack) -> tuple[Record, ...] | None:
+    async def _sample(self, id: bytes, result: Stamp | None, held: AsyncExitStack) -> tuple[Record, ...] | None:
         """None if it has been displaced, or is out of reach. Empty if it cannot be repeated.
 
         A problem that has `rescore` scores the very weights that are kept. Any other evaluates the structure anew.
@@ -121,10 +132,12 @@ class Repeats:
             found = await self._lookup.find(id)
             if self._evaluator.rescores:
                 await held.enter_async_context(at_hand(self._ctx, record := await self._lookup.fetch_found(id, found)))
-                return record, record
+                return (
+                    (record, record) if result in (None, (record.fitness * self._ctx.sign, record.checksum)) else None
+                )
             if inherits(found.summary.structure, map(bytes.hex, found.summary.parents)):
                 return ()
-            return (seal(id, found.summary.structure, tuple(found.summary.parents), Result(0.0)),)
+            return (seal(id, found.summary.structure, tuple(found.summary.parents), Result(found.summary.fitness)),)
         return None
 
     def _drop_earlier_rounds(self) -> None:

@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from evoring.model import elites
 from evoring.model.candidate import ID_BYTES
 from evoring.model.generations import best_of
-from evoring.model.record import Record
+from evoring.model.record import Record, parse_ref
 from evoring.model.search import Run, configured
+from evoring.model.winner import Measured
 from evoring.peer.archive.catalogue import Verdict
 from evoring.peer.archive.keyset import key_of
 from evoring.peer.archive.store import Label, Rank
@@ -199,7 +200,8 @@ class Merge:
             self._imports.is_open(run.fork),
             len(config.origins),
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
-            winner=self._contest.winner,
+            winner=_unless_displaced(self._contest.winner, results, run.problem.sign),
+            is_one_draw=self._contest.inherits,
             generation=self._generation,
             repeats=self._contest.repeats,
             signs=run.problem.signs,
@@ -318,3 +320,11 @@ def _islands(owner: int, manifest: Manifest, usual_population: int, ended: Conta
         PaidChild(each.id, each.structure, each.parents, each.island, each.receipt) for each in waiting if each.receipt
     ]
     return Islands(owner, members, bests, [*manifest.head.borrowed, *aside.gone], paid)
+
+
+def _unless_displaced(winner: Measured | None, results: dict[bytes, Listed], sign: float) -> Measured | None:
+    """The ring may have stopped before it could measure the weights that the winner's id now names."""
+    for ref, each in results.items() if winner and winner.result else ():
+        if winner and ref.startswith(winner.id) and each.retention:
+            winner = None if winner.is_displaced_by(each.fitness * sign, parse_ref(ref)[1]) else winner
+    return winner

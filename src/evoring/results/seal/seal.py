@@ -115,6 +115,7 @@ class Seal(msgspec.Struct, frozen=True, dict=True):
     winner: Measured | None = None  # of a noisy run
     repeats: int = 0  # of its contests
     generation: Record | None = None  # of its distribution. It changes too often to be fetched by its ref
+    is_one_draw: bool = False  # its contests have found that a leader cannot be repeated
 
     def score(self, ref: bytes) -> float:
         return self.results[ref].fitness * self.sign + 0.0
