@@ -147,8 +147,8 @@ class Model:
 
 def test_each_point_gets_an_object_of_the_space_unchanged_and_still_comes_in_a_batch():
     def losses(points):
-        note(len(points))
-        return [each["model"].fit(each["rate"]) + (each["data"] is not data) for each in points]
+        note(sum(each["data"] is data for each in points))
+        return [each["model"].fit(each["rate"]) for each in points]
 
     space = {"model": Model(), "data": (data := Model()), "rate": Float(0, 1)}
     search = minimize(losses, space, batch=16, evaluations=200, **QUICK)

@@ -7,7 +7,7 @@ from unittest.mock import MagicMock
 import pytest
 from msgspec.structs import replace
 
-from evoring import Result
+from evoring import Infeasible, Result
 from evoring.evaluate.checks import records as repeats
 from evoring.evaluate.checks.reproduction import Reproduction
 from evoring.model.search import StopRules
@@ -166,18 +166,29 @@ def test_the_target_is_met_one_repeat_after_its_record():
 
 
 @pytest.mark.parametrize("has_a_target", [False, True])
-def test_a_very_slow_function_is_repeated_only_for_the_finish(ring, monkeypatch, has_a_target):
-    monkeypatch.setattr(repeats, "AFFORDABLE_S", 11.0)
-    stop = StopRules(target_fitness=6) if has_a_target else StopRules(evaluations=60)
-    run, _ = ring(lambda *_: 0, peers=3, cost_s=12, duration_s=900, stop=stop, problem=Climbs())
-    repeated, last = events(run, "record_repeated"), max(each.end for each in run.history.all(Evaluation))
-    assert 0 < len(repeated) <= 3 and max(each.time for each in repeated) < events(run, "finished")[0].time < 900
+def test_a_very_slow_functions_record_is_listed_only_after_its_repeat(ring, has_a_target):
+    stop = StopRules(target_fitness=1.5) if has_a_target else StopRules(evaluations=6)
+    run, _ = ring(lambda *_: 0, peers=1, slots=2, cost_s=610, duration_s=8000, stop=stop, problem=Climbs())
+    repeated = events(run, "record_repeated")
+    assert max(each.time for each in repeated) < events(run, "finished")[0].time < 8000
     assert max(each.fields["fitness"] for each in repeated) == best_of(run)
-    if has_a_target:
-        assert min(each.time for each in contributed(run) if each.fields["fitness"] >= 6) > repeated[0].time
-        assert all(each.fields["fitness"] >= 6 for each in repeated)
-    else:
-        assert max(each.time for each in contributed(run)) < last + 5 < repeated[-1].time
+    for each in contributed(run):
+        assert any(one.time <= each.time and one.fields["again"] >= each.fields["fitness"] for one in repeated)
+
+
+@pytest.mark.parametrize("slots", [1, 4])
+def test_a_record_that_is_infeasible_when_repeated_is_never_listed(ring, slots):
+    flukes = []
+
+    class Problem(Flat):
+        def evaluate(self, structure, parents):
+            if structure in flukes:
+                raise Infeasible("it is not allowed")
+            flukes.extend([structure] * (not flukes and bool(ring.calls) and ring.calls[-1][1] > 10))
+            return Result(structure + 5 * (structure in flukes))
+
+    run, stopped = ring(lambda *_: 0, peers=2, slots=slots, problem=Problem())
+    assert flukes and not stopped and best_of(run) < 1
 
 
 @pytest.mark.parametrize("workers", range(1, 5))

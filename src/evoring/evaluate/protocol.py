@@ -151,6 +151,7 @@ class Reproduce(Message, frozen=True):
 
     sample: tuple[Record, ...]  # a result, then its parents
     scale: float
+    tests_the_machine: bool = True  # and not the result, so that no other peer's checkpoints will do
 
 
 class Invent(Message, frozen=True):

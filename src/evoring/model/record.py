@@ -19,6 +19,7 @@ CHECKSUM_BYTES = 4
 DIGEST_BYTES = 16
 REF_BYTES = ID_BYTES + CHECKSUM_BYTES + DIGEST_BYTES
 FINGERPRINT_BYTES = 8  # of one input of an evaluator: half names it, and half is its state
+INFEASIBLE = 1e30  # the violation of a result whose repeats have raised `Infeasible`
 SETUP = bytes(FINGERPRINT_BYTES // 2)  # names the input that is the machine and all that was loaded
 
 

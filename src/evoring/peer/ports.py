@@ -111,7 +111,6 @@ class Repeating(enum.Enum):
 
     NEVER = enum.auto()
     AT_ONCE = enum.auto()
-    AT_THE_FINISH = enum.auto()
 
 
 class Evaluator(Protocol):

@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 from evoring.model import limits, views
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Unsure
-from evoring.model.record import Record
+from evoring.model.record import INFEASIBLE, Record
 from evoring.peer.node import Node
 from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.replication.bundles import Got
@@ -87,6 +87,8 @@ class Submit:
             refuse_if_stopping(node)
             with node.breeder.submits.holding_up_the_finish():
                 result = earlier if earlier and not await self._has_lost_weights(earlier) else await self._evaluate()
+                if result.violation == INFEASIBLE:
+                    raise EvaluationFailed("it was infeasible when it was evaluated again, so it is not archived")
                 if result.violation:
                     raise EvaluationFailed(f"it breaks a constraint by {result.violation:g}, so it is not archived")
                 async with at_hand(node.ctx, result, Priority.ENTRIES):

@@ -9,12 +9,14 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from evoring.evaluate.checks.admission import AFFORDABLE_S
+from msgspec.structs import replace
+
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.reproduction import TRIES, Repeat, Subject
 from evoring.evaluate.problem import ANY_SCORE
-from evoring.model.record import Record
-from evoring.peer.orders import Parents
+from evoring.model.candidate import Result
+from evoring.model.record import INFEASIBLE, Record, Traits, seal
+from evoring.peer.orders import Failed, Parents
 from evoring.peer.ports import Repeating
 
 RECENT = 1000  # ids that a pool remembers of each worker, to know the finder
@@ -27,12 +29,7 @@ W = TypeVar("W")
 
 
 def repeating(check: Check | None) -> Repeating:
-    """A repeat of a training that outlasts its machines might never end."""
-    if check is None or check.is_noisy:
-        return Repeating.NEVER
-    if check.state.samples.seconds < AFFORDABLE_S:
-        return Repeating.AT_ONCE
-    return Repeating.NEVER if check.state.samples.are_resumable else Repeating.AT_THE_FINISH
+    return Repeating.NEVER if check is None or check.is_noisy else Repeating.AT_ONCE
 
 
 def assign(finders: Sequence[W], ready: Sequence[W]) -> tuple[list[W], list[W]]:
@@ -67,6 +64,7 @@ async def repeat_record(
 ) -> Record:
     """Gives the record, or the result on which its repeats agree instead.
 
+    If all find it infeasible, on a machine that can evaluate the reference, that result has a violation.
     A repeat that keeps failing shows no difference, and neither does one that misses the record's parents.
     """
     record, parents = best()
@@ -77,17 +75,31 @@ async def repeat_record(
         parents, without = (), await other.repeat((record,), ANY_SCORE)
         scale = scale if isinstance(without, Repeat) and not without.missed_parents else ANY_SCORE
     found: list[Repeat] | None = []
+    failures: list[Failed] = []
     for _ in range(TRIES):
-        if (found := await check.reproduction.repeats(other, (record, *parents), scale, insist=False)) != []:
+        found = await check.reproduction.repeats(other, (record, *parents), scale, insist=False, failures=failures)
+        if found != []:
             break
     # A machine that can evaluate nothing may be in a test that never ends, and would hold up the finish (P5).
     await asyncio.wait([reference], timeout=None if found else check.timeout_s(PATIENCE_S))
     if found and not found[-1].agrees and await check.vouches_for(other, found[-1].inputs):
         await check.reproduce_the_reference(other)  # the machine may have gone wrong since it last did
         record = found[-1].record
+    is_infeasible = found == [] and scale != ANY_SCORE and all(each.infeasible and not each.pruned for each in failures)
+    if is_infeasible and await check.reproduction.works(other):
+        await check.reproduce_the_reference(other)
+        record = _as_infeasible(record)
     if check.refusal:
         await asyncio.Event().wait()
     return record
+
+
+def _as_infeasible(record: Record) -> Record:
+    body = record.open()
+    result, traits = Result(record.fitness, body.weights, body.metrics), body.traits or Traits()
+    return seal(
+        record.id, body.structure, body.parents, result, body.origin, replace(traits, violation=INFEASIBLE), body.bundle
+    )
 
 
 async def _has_ended_a_job(check: Check, reference: asyncio.Future[None]) -> bool:

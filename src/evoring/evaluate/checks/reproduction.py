@@ -172,10 +172,12 @@ class Reproduction:
             self._state.save()
         return None
 
-    async def repeats(self, worker: Subject, sample: Sample, scale: float, insist: bool) -> list[Repeat] | None:
+    async def repeats(
+        self, worker: Subject, sample: Sample, scale: float, insist: bool, failures: list[Failed] | None = None
+    ) -> list[Repeat] | None:
         """Until the last agrees with the sample or with an earlier one. Empty if it could not be evaluated.
 
-        None if it needs weights that are gone.
+        None if it needs weights that are gone. The failure that ends it is added to `failures`.
         """
         found: list[Repeat] = []
         pause_s = FIRST_PAUSE_S
@@ -194,6 +196,8 @@ class Reproduction:
                 self.forget(sample)
                 return None
             elif output.infeasible or not insist:
+                if failures is not None:
+                    failures.append(output)
                 return []
             else:
                 self._state.complain(output)

@@ -7,7 +7,7 @@ import asyncio
 import copy
 import random
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Container, Coroutine
 from typing import Any, TypeVar
 
 from evoring.evaluate import protocol
@@ -33,11 +33,13 @@ class Requests:
         self.drafts = drafts
         self.asked: deque[tuple[protocol.Request, asyncio.Future[Any]]] = deque()  # a worker answers in this order
         self._send, self._repeats = send, repeats
+        self._records: Container[bytes] = ()
         self._checks: set[asyncio.Task[Any]] = set()
 
-    def with_own_drafts(self, drafts: Drafts) -> "Requests":
+    def with_own_drafts(self, drafts: Drafts, records: Container[bytes] = ()) -> "Requests":
+        """Any peer may go on with a repeat of those `records`, which may outlast each machine."""
         other = copy.copy(self)
-        other.drafts = drafts
+        other.drafts, other._records = drafts, records
         return other
 
     @property
@@ -51,7 +53,7 @@ class Requests:
         return answer
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
-        answer = await self._ask(protocol.Reproduce(sample, scale))
+        answer = await self._ask(protocol.Reproduce(sample, scale, sample[0].id not in self._records))
         if isinstance(answer, protocol.Scored) and answer.record:
             self._repeats.add(sample, answer)
             self.drafts.add(answer.record)

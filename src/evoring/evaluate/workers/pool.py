@@ -243,7 +243,8 @@ class WorkerPool:
         for each in drafts:
             each.hold()
         try:
-            workers = [slot.requests.with_own_drafts(each) for slot, each in zip(others, drafts, strict=True)]
+            ids = {each.id for each in found}
+            workers = [slot.requests.with_own_drafts(each, ids) for slot, each in zip(others, drafts, strict=True)]
             reproducers, is_alone = [slot.requests for slot in finders], len(others) == 1 and others == finders
             is_own = any(each.id in slot.outcomes.recent for each in found for slot in slots)
             if self._check.state.samples.are_resumable and not is_own:  # no process may live for two trainings

@@ -152,7 +152,7 @@ class Worker:
         if isinstance(request, protocol.Hash):
             channel.add(self._inputs.hash(request))
         elif isinstance(request, protocol.Reproduce):
-            channel.add(self._reproduce(*request.sample, scale=request.scale))
+            channel.add(self._reproduce(request))
         elif isinstance(request, protocol.Invent):
             self._breed_some(CHECK_JOB, Random(request.seed), [[]])
         elif isinstance(request, protocol.Inspect):
@@ -408,25 +408,24 @@ class Worker:
             self._passed_inputs = inputs
         return stands
 
-    def _reproduce(self, claimed: Record, *parents: Record, scale: float) -> protocol.Scored | protocol.Raised:
+    def _reproduce(self, request: protocol.Reproduce) -> protocol.Scored | protocol.Raised:
         while True:
-            self._begin_evaluation(claimed.id)
-            outcome = self._repeat(claimed, parents, scale, began := time.monotonic())
+            self._begin_evaluation(request.sample[0].id)
+            outcome = self._repeat(request, began := time.monotonic())
             verdict, self._trials.subject = self._end_call(isinstance(outcome, protocol.Raised)), None
             self._after_user_code(began)
             if final := self._void(CHECK_JOB, verdict, began) if verdict else outcome:
                 return final
 
-    def _repeat(
-        self, claimed: Record, parents: tuple[Record, ...], scale: float, began: float
-    ) -> protocol.Scored | protocol.Raised:
+    def _repeat(self, request: protocol.Reproduce, began: float) -> protocol.Scored | protocol.Raised:
+        (claimed, *parents), scale = request.sample, request.scale
         body = claimed.open()
         os.environ[protocol.CHECKING] = "1"
         self._channel.words[RUNNING_JOB] = CHECK_JOB
         peer = os.environ.get("EVORING_PEER", "-1").replace("-1", os.uname().nodename)
-        # Only an exact repeat that was cut short may resume, and only its own checkpoints.
+        # Only an exact repeat that was cut short may resume, and never from the checkpoints of the search.
         own = os.urandom(8).hex() if self._settings.noisy else self._inputs.code
-        self._trials.begin(claimed.id, None, f"{CHECK}{peer}-{own}")
+        self._trials.begin(claimed.id, None, f"{CHECK}{peer * request.tests_the_machine}-{own}")
         try:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code

@@ -25,6 +25,7 @@ from evoring.model.files import write_private
 from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings
 from evoring.optimize import outcome
+from evoring.optimize.refuted import corrected
 from evoring.optimize.resuming.reads import as_left
 from evoring.optimize.resuming.sameness import ROWS_READ, could_draw, repeatable
 from evoring.results import gathered
@@ -49,7 +50,8 @@ def compare(
     run, mark, evaluations = folder.load_run(), folder.path / COMPARED, outcome.counts(folder)[0]
     if mark.exists() and mark.read_text() == str(evaluations):
         return None
-    rows = list(islice((row for row in gathered.history_in(run, folder) if row.purpose != "check"), ROWS_READ))
+    rows = list(islice(gathered.history_in(run, folder), ROWS_READ))
+    rows = [row for row in corrected(rows, run.problem) if row.purpose != "check"]
     if rows and statistics.fmean(row.cost_s for row in rows) > AFFORDABLE_S:
         return note("evaluations take too long to check their scores in this program, which has other threads")
     began = time.monotonic()

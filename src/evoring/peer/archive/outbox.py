@@ -45,7 +45,6 @@ class Unrepeated(NamedTuple):
     parents: Parents  # that it was evaluated with, as far as they are known
     seconds: float  # that this took
     due: float  # by when its repeat should have ended
-    is_listed: bool  # all the same, as its function is very slow
 
 
 class Outbox:
@@ -278,17 +277,17 @@ class Outbox:
         self.expected[record.id] = self.rank(record), self.expected.get(record.id, (None, now() - waited_s))[1]
 
     def withholds(self, id: bytes) -> bool:
-        return id in self.unrepeated and not self.unrepeated[id].is_listed
+        return id in self.unrepeated
 
     def is_above_the_best(self, record: Record) -> bool:
         return not record.violation and self.rank(record)[0] > self._register.run_state.best_rank[0]
 
     def doubted(self) -> list[Record]:
         """The records that wait for a repeat, and are leaders if they pass."""
-        return [each.record for each in self.unrepeated.values() if not each.is_listed]
+        return [each.record for each in self.unrepeated.values()]
 
     def _to_come(self) -> list[tuple[Rank, float]]:
-        withheld = ((self.rank(each.record), each.due) for each in self.unrepeated.values() if not each.is_listed)
+        withheld = ((self.rank(each.record), each.due) for each in self.unrepeated.values())
         score = self._ctx.best_withheld(OVERDUE_S)
         with_an_evaluator = [((score, _LAST_ID), -math.inf)] * (score > self.floor_score)
         return [*self.expected.values(), *withheld, *with_an_evaluator]

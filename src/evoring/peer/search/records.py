@@ -10,7 +10,6 @@ So does the news of a fluke, which takes it off other islands and spares other a
 
 A list may lack a record for as long as its repeat takes (P8). It is overdue from then on, like any other result, but
 for a *grace*. A poll that finds part of that used makes its list expire so much sooner, which keeps P8's 5 s.
-The records of a very slow function are listed at once, unless they would end the run. Its best is repeated at the end.
 """
 
 import asyncio
@@ -23,7 +22,7 @@ from collections import deque
 from collections.abc import Callable
 
 from evoring.model import elites
-from evoring.model.record import Record
+from evoring.model.record import INFEASIBLE, Record
 from evoring.model.search import SLOW_REFERENCE_S
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import SLOW_S
@@ -101,19 +100,17 @@ class Records:
 
     def withhold(self, record: Record, parents: Parents, seconds: float, waited_s: float) -> bool:
         """For a result that has had no repeat. False if it is to be posted now."""
-        repeating, scores = self._evaluator.repeating, self._scores(record)
-        if repeating == Repeating.NEVER or record.violation:
+        if self._evaluator.repeating == Repeating.NEVER or record.violation:
             return False
         self._seconds.append(seconds)
-        waits = not covers(self._bar(), scores) and (repeating == Repeating.AT_ONCE or self._is_a_goal(scores))
-        if waits or (repeating == Repeating.AT_THE_FINISH and self._may_be_the_best(record)):
-            if (rival := self._waiting.get(record.id)) and self._scores(rival.record) >= scores:
-                return waits and not rival.is_listed
+        if covers(self._bar(), scores := self._scores(record)):
+            return False
+        if not ((rival := self._waiting.get(record.id)) and self._scores(rival.record) >= scores):
             due = now() - waited_s + EVALUATIONS * seconds + GRACE_S
-            self._waiting[record.id] = Unrepeated(record, parents, seconds, due, is_listed=not waits)
+            self._waiting[record.id] = Unrepeated(record, parents, seconds, due)
             self._outbox.highest_score = max(self._outbox.highest_score, scores[0])
             self._wake.set()
-        return waits
+        return True
 
     async def verdict(self, record: Record) -> Record:
         """Waits until it may be listed. Gives it, or what has taken its place."""
@@ -121,7 +118,7 @@ class Records:
         self._awaited[id] = self._awaited.get(id, 0) + 1
         self._wake.set()
         try:
-            await until(self._listeners, lambda: id not in self._waiting or self._waiting[id].is_listed)
+            await until(self._listeners, lambda: id not in self._waiting)
             return self._verdicts.get(id, record)
         finally:
             self._awaited[id] -= 1
@@ -151,10 +148,7 @@ class Records:
         since = self._asking_since = now() if self._asking_since is None else self._asking_since
         best, scores = bests[0], highest(*(self._scores(each.record) for each in bests))
         is_urgent = bool(self._awaited or self._is_a_goal(scores) or self._is_ending())
-        if best.is_listed:
-            self._is_repeating = True
-            self._ctx.spawn(self._repeat())
-        elif not self._asked or (self._asked.scores, self._asked.is_urgent) != (scores, is_urgent):
+        if not self._asked or (self._asked.scores, self._asked.is_urgent) != (scores, is_urgent):
             seconds = best.seconds or self._ctx.run.reference.seconds
             due = self._due(scores, latest=since + GRACE_S + (takes_s := self._takes_s(bests)))
             self._asked = AskToRepeat(self._bar(), scores, seconds, is_urgent, takes_s, due)
@@ -178,7 +172,7 @@ class Records:
         health = self._ctx.health
         start = now() + GRACE_S * bool(health.loss_s or health.slack_s > SLOW_S)
         due, bar = list[tuple[Scores, float]](), self._bar()
-        for each in sorted((each for each in self._waiting.values() if not each.is_listed), key=lambda each: each.due):
+        for each in sorted(self._waiting.values(), key=lambda each: each.due):
             if len(due) < DUE_NAMED and not covers(bar, scores := self._scores(each.record)):
                 bar = highest(bar, scores)
                 due.append((scores if len(due) + 1 < DUE_NAMED else of_all, min(each.due, latest) - start))
@@ -204,14 +198,9 @@ class Records:
         target = self._ctx.run.stop.target_fitness
         return target is not None and scores[0] >= target * self._signs[0]
 
-    def _may_be_the_best(self, record: Record) -> bool:
-        return self._outbox.rank(record) >= self._register.run_state.best_rank
-
     def _bests_due(self) -> list[Unrepeated]:
         """The best in each objective that has a record, so that each objective takes one repeat."""
-        due = [each for each in self._waiting.values() if not each.is_listed]
-        if self._waiting and not due and self._is_ending() and not self._register.run_state.stop_asked:
-            due = [each for each in self._waiting.values() if self._may_be_the_best(each.record)]
+        due = self._waiting.values()
         scored, bests = [(self._scores(each.record), each) for each in due], dict[bytes, Unrepeated]()
         for at, bar in enumerate(self._bar()) if due else ():
             scores, best = max(scored, key=lambda each: each[0][at:])
@@ -224,10 +213,7 @@ class Records:
         outbox, bar, count = self._outbox, self._bar(), len(self._waiting)
         least = outbox.bar() if count else -math.inf
         for id, each in list(self._waiting.items()):
-            if each.is_listed:
-                if not self._may_be_the_best(each.record):
-                    del self._waiting[id]
-            elif covers(bar, scores := self._scores(each.record)):
+            if covers(bar, scores := self._scores(each.record)):
                 self._post(self._waiting.pop(id).record, each.due)
                 self._state.islands.note_best(each.record)
             elif scores[0] < least and id not in self._awaited:
@@ -247,7 +233,7 @@ class Records:
         floor, over = self._outbox.floor_score, now() - OVERDUE_S
         kept = ((rank, due) for rank, due in self._unlisted.items() if due > over and rank[0] > floor)
         self._unlisted = {rank: due for rank, due in kept if self._ctx.has_elites or not self._index.has(rank)}
-        ends = [*self._unlisted.values(), *(each.due for each in self._waiting.values() if not each.is_listed)]
+        ends = [*self._unlisted.values(), *(each.due for each in self._waiting.values())]
         return max([0.0, *(used for due in ends if (used := now() - OVERDUE_S - due + GRACE_S) <= GRACE_S)])
 
     def _note_passed(self, scores: Scores) -> None:
@@ -282,7 +268,7 @@ class Records:
             began, results = now(), await self._evaluator.repeat([choose_the_first, *later])
             with self._ctx.bundles.holding([found.bundle for found in results]):
                 for best, found in zip(chosen, results, strict=False):
-                    if found is not (record := best.record) and found.bundle:
+                    if found is not (record := best.record) and found.bundle and found.violation != INFEASIBLE:
                         with contextlib.suppress(DiskError):  # it is then a result whose weights are lost
                             await self._ctx.bundles.adopt(found.bundle)
                     fields = {"fitness": record.fitness, "again": found.fitness, "seconds": round(now() - began, 6)}
@@ -298,16 +284,18 @@ class Records:
         record, islands = waiting.record, self._state.islands
         is_there = self._waiting.get(record.id) is waiting and self._waiting.pop(record.id)
         if found is not record:
-            message = f"the record {record.id.hex()} scored {record.fitness!r}, but {found.fitness!r} when repeated"
+            again = "was infeasible" if found.violation == INFEASIBLE else repr(found.fitness)
+            message = f"the record {record.id.hex()} scored {record.fitness!r}, but {again} when repeated"
             self._complain(Failed(COMPLAINT, message, "", 0.0))
             self._drop(record.ref)
             islands.drop(record)
             self._ctx.rpc.tell(self._ctx.members.up, Refuted(record.id, record.ref))
-            islands.add_result(OPEN, found, ())
+            if found.violation != INFEASIBLE:
+                islands.add_result(OPEN, found, ())
             self._verdicts.update({record.id: found} if record.id in self._awaited else {})
         if not found.violation:
             self._passed = highest(self._passed, self._scores(found))
-        if is_there and not waiting.is_listed:
+        if is_there and found.violation != INFEASIBLE:
             self._post(found, waiting.due)
             islands.note_best(found)
 
