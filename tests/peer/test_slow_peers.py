@@ -5,6 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from evoring import Result
+from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.proving.faults import BadNetwork, Pause, SlowDisk, SlowPeer, Stop
 from evoring.proving.history import Call, Evaluation
@@ -85,3 +87,28 @@ def test_the_only_peer_of_another_zone_still_gets_every_entry_and_island():
 
     scenario = ring(replace(FAULTS["disk"], victims=(7,)), sites=(7, 1), zones=True)
     assert follow(scenario, script)[1] == ([7], [True] * 8, True)
+
+
+def test_no_list_is_exact_below_a_result_that_it_holds_back():
+    held = []
+
+    def look(stage, machines):
+        node = evolving(machines).get(3)
+        if node and not held and 3 in node.ctx.members.unpolled:
+            held.append(stage.now())
+            node.outbox.expect(seal(bytes(16), b"0", (), Result(1e9)), 0.0)  # as if its sync never ended
+
+    run = watch(ring(FAULTS["disk"], duration_s=28), look, must_pass=False)
+    tops = [each for each in run.history.all(Call) if each.operation == "top" and each.peer != 3]
+    late = [each.exact_to for each in tops if held[0] + 7 < each.begin < run.zero_s + 28]
+    assert late and not any(late)
+
+
+def test_a_peer_that_has_yet_to_get_its_results_back_counts_as_unreachable():
+    def look(stage, machines):
+        if (node := evolving(machines).get(3)) and stage.now() > 8:
+            node.outbox.restoring_since = stage.now()
+
+    run = watch(ring(peers=4, duration_s=12), look, every_s=0.5, must_pass=False)
+    tops = [each for each in run.history.all(Call) if each.operation == "top" and 14 < each.begin < run.zero_s + 12]
+    assert tops and all(each.unreachable == 1 for each in tops)

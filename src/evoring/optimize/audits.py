@@ -19,6 +19,7 @@ from evoring.model.files import write_private
 from evoring.model.rows import Evaluation
 from evoring.model.search import Run
 from evoring.optimize import outcome
+from evoring.optimize.refuted import corrected
 from evoring.optimize.reports import Request
 from evoring.optimize.resuming import sameness
 from evoring.results import gathered
@@ -84,8 +85,9 @@ def _refuse(folder: RingFolder, reason: str, advice: str) -> None:
 
 
 def _scored(folder: RingFolder, run: Run, but: set[int]) -> list[Evaluation]:
-    rows = (row for row in gathered.history_in(run, folder) if row.fitness is not None and row.peer not in but)
-    return list(itertools.islice((row for row in rows if row.purpose != "check"), sameness.ROWS_READ))
+    rows = (row for row in gathered.history_in(run, folder) if row.peer not in but)
+    first = corrected(list(itertools.islice(rows, sameness.ROWS_READ)), run.problem)
+    return [row for row in first if row.fitness is not None and row.purpose != "check"]
 
 
 def _cost_s(rows: list[Evaluation]) -> float:

@@ -375,8 +375,8 @@ class Outbox:
             if id in self.records:
                 self.remove(id)
 
-    def best_overdue(self) -> Rank:
-        """No list is exact from this rank down."""
+    def best_overdue(self, in_s: float = 0.0) -> Rank:
+        """No list is exact from this rank down, now or so much later."""
         waiting = [(self.rank(self.records[id]), since) for id, since in self._posted_at.items()]
         waiting += self._to_come()
         # A dropped result stands for all below it, even if it has reached the index itself.
@@ -385,7 +385,7 @@ class Outbox:
         waiting += [(rank, -math.inf) for rank in self._given_up if rank >= floor]
         absent = (rank for rank in self.to_import() if rank > floor and not self._index.get(rank[1]))
         waiting += [(_just_below(rank), -math.inf) for rank in absent]  # so it shows whether that one is on its way
-        due = now() - OVERDUE_S
+        due = now() + in_s - OVERDUE_S
         return max((rank for rank, since in waiting if since < due and not self._index.has(rank)), default=LOWEST)
 
     def _add(self, record: Record, since: float) -> None:

@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.budget import budget_of, floor_for
+from evoring.peer.archive.held_back import HeldBack
 from evoring.peer.archive.holdings import Holdings
 from evoring.peer.archive.index import PAGE_LABELS, Index, Leaders
 from evoring.peer.archive.listing import Entry, merged
@@ -76,6 +77,7 @@ class Findings(Message, frozen=True):
     has_lost_elites: bool = False  # before they had copies, and nothing has outdone them
     grace_used_s: float = 0.0  # by a record that waits. Lists are exact for so much less
     untold: Rank = LOWEST  # a peer whose index differs has not said what it holds from this rank down
+    restoring: int = 0  # peers whose saved results are not back yet, so that they count as unreachable
 
 
 class PollLeaders(Query[Findings], frozen=True):
@@ -108,6 +110,7 @@ class PollLeaders(Query[Findings], frozen=True):
             any(answer.has_lost_elites for answer in answers),
             max((answer.grace_used_s for answer in answers), default=0.0),
             max((answer.untold for answer in answers), default=LOWEST),
+            sum(answer.restoring for answer in answers),
         )
 
 
@@ -165,6 +168,7 @@ class LeaderPoll:
         self._archive = archive
         self._holdings = Holdings(index, archive)
         self._outbox = outbox
+        self._held_back = HeldBack(ctx, outbox)
         self._in_islands = in_islands
         self._hear = hear
         self._hold_a_round = hold_a_round
@@ -255,7 +259,7 @@ class LeaderPoll:
             index.digest,
             tuple(self._some(list(agreed), SOURCES)),
             unsure if is_sure else HIGHEST,
-            len(ctx.config.everyone - replies.answered),
+            len(ctx.config.everyone - replies.answered) + first.restoring,
             tuple(label.id for label in self._some(missing, MISSING_NAMED if self._register.awaited else len(missing))),
             any(not label.is_archived and label.id not in lost for label in index.labels),
             is_complete,
@@ -342,10 +346,11 @@ class LeaderPoll:
         return max(most, len(config.spans)) if is_redrawn else 0
 
     def _on_poll(self, query: PollLeaders, sender: int) -> Findings | None:
-        """A slow peer listens, and counts as unreachable. Its leaders are listed once they have their copies."""
+        """A slow peer listens, and counts as unreachable. Others say for it what it holds back."""
         found = self._findings(query)
         if sender == self._ctx.me or self._ctx.me not in self._ctx.members.unpolled:
             return found
+        self._held_back.tell_while_passed_over()
         if found.wants_a_round:
             self._ctx.spawn(self._register.exchange_with(sender, tries=1))
         return None
@@ -367,25 +372,26 @@ class LeaderPoll:
                 least = untold = archive.ranking[-HELD_NAMED][:2]
             held, here = 0, [label for label in here if label < least] + archive.settled_from(least)
             copied += [label for each in here if (label := index.get(each.id))]
-        only_me = peerset.pack(peerset.of([me]))
+        only_me, of_the_slow = peerset.pack(peerset.of([me])), self._held_back.of_the_slow()
         return Findings(
             only_me if agrees else b"",
             only_me if agrees and index.saved_digest == query.digest else b"",
             _bytes_of(held),
             _best(copied + index.announced(), query.most),
             [Entry.of(label, me) for label in here[-query.most :]],
-            self._outbox.best_overdue(),
+            max(self._outbox.best_overdue(), of_the_slow.overdue),
             run_state.floor,
             index.coverage,
             run_state.best if run_state.best_rank > query.best else None,
             query.heartbeat is not None and self._hear(query.heartbeat),
             run_state.best_rank,
             self._give_rows(query.heartbeat) if query.heartbeat else [],
-            self._outbox.has_overdue_elites(),
+            self._outbox.has_overdue_elites() or of_the_slow.lacks_elites,
             now() - self._outbox.restoring_since > OVERDUE_S,
             self._outbox.has_lost_elites(),
             self._outbox.grace_used_s(),
             untold,
+            int(self._outbox.restoring_since < math.inf),
         )
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:
