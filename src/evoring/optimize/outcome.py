@@ -66,6 +66,7 @@ class SearchResult:
     unchecked: list[Candidate] = field(default_factory=list, repr=False)  # better, but their repeat was interrupted
     standard_error: float | None = 0.0  # of the best's fitness; None if that is one draw of a noisy function
     _winner: Candidate | None = field(default=None, repr=False, compare=False)  # the ring's, which `top` may lack
+    _home: Path = field(default_factory=Path, repr=False, compare=False)  # from which `dir` counts
 
     @property
     def has_a_winner(self) -> bool:
@@ -92,7 +93,7 @@ class SearchResult:
 
     def history(self) -> "pandas.DataFrame":
         """A row for every evaluation but the checks, in the order in which they began. It warns of missing rows."""
-        folder = RingFolder(self.dir)
+        folder = RingFolder(self._home / self.dir)
         history = gathered.history_in(run := folder.load_run(), folder)
         rows = (
             {name: getattr(row, name) for name in PLAIN_COLUMNS}
@@ -116,7 +117,7 @@ class SearchResult:
             raise InvalidInput("to_optuna needs the space of a `minimize` or `maximize`; try `evoring report`")
         from evoring.optimize.to_optuna import study_of
 
-        folder = RingFolder(self.dir)
+        folder = RingFolder(self._home / self.dir)
         history = gathered.history_in(run := folder.load_run(), folder)
         study = study_of(corrected(list(history), run.problem), run.problem, self._encoding)
         for note in history.notes:
@@ -235,7 +236,9 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     niches = {cell: typed(each) for cell, each in raw.niches.items()}
     unchecked = [typed(without_bundle(each)) for each in raw.unchecked]
     lists = top, leaders, structures, encoding, front, niches, raw.objectives, unchecked
-    return SearchResult(best, raw.evaluations, raw.failures, raw.dir, *lists, error, next(iter(beyond), None))
+    return SearchResult(
+        best, raw.evaluations, raw.failures, raw.dir, *lists, error, next(iter(beyond), None), Path.cwd()
+    )
 
 
 def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
@@ -316,7 +319,8 @@ def _frame(rows: Iterable[dict[str, object]], otherwise: str) -> "pandas.DataFra
         raise EvoringError(f"a DataFrame needs `pip install pandas`; {otherwise}") from None
 
     def column(name: str) -> "pandas.Series[Any]":
-        if not name.startswith("params"):
+        is_rounded = any(type(cell := row.get(name)) is int and abs(cell) > 2**53 for row in table)
+        if not (name.startswith("params") or is_rounded):
             return pandas.Series([row.get(name) for row in table])
         cells = [row.get(name, pandas.NA) for row in table]
         types = set(map(type, cells))

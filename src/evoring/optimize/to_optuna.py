@@ -83,9 +83,10 @@ class _Space:
             case OneOf():
                 if part not in self._choices:
                     self._choices[part] = CategoricalDistribution(_labels(part.options))
-                label = self._choices[part].choices[at := part.option_of(structure)]
+                at, own = part.opened(structure)
+                label = self._choices[part].choices[at]
                 yield name, label, self._choices[part]
-                yield from self._of(part.options[at], structure, f"{name}[{label}]")
+                yield from self._of(part.options[at], own, f"{name}[{label}]")
             case Items():
                 if part.length:
                     yield from self._of(part.length, len(structure), f"{name}.length")

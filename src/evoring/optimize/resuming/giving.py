@@ -1,5 +1,6 @@
 """Decides what a search is given to begin with, and which earlier scores still hold. It runs in the launcher."""
 
+import itertools
 import random
 import secrets
 from collections.abc import Callable
@@ -90,11 +91,12 @@ def _kept(earlier: Earlier, count: int, sign: float) -> list[Given]:
     kept = [Given(*each, traits=traits) for each, traits in zip(earlier.results[:count], earlier.traits, strict=False)]
     if (traits := earlier.traits[0]) and traits.violation:  # none is feasible, so no archive has their weights
         return kept
-    if not (copies_of(best := outcome.stored(folder).best) or best.weights or WEIGHTS_NOT_KEPT in best.metrics):
-        return kept
     leading = given.worth_evaluating(kept, sign)
     places = list(dict.fromkeys([*leading, *range(len(kept))]))
-    wanted = ((earlier.ids[at], earlier.results[at][1]) for at in places)
+    wanted = [(earlier.ids[at], earlier.results[at][1]) for at in places]
+    held = itertools.chain([outcome.stored(folder).best], filter(None, gathered.candidates_in(folder, wanted)))
+    if not any(copies_of(each) or each.weights or WEIGHTS_NOT_KEPT in each.metrics for each in held):
+        return kept
     for at, found in zip(places, gathered.candidates_in(folder, wanted), strict=True):
         if found and (copies := copies_of(found)):
             kept[at] = replace(kept[at], bundle=copies.bundle)

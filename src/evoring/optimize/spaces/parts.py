@@ -2,6 +2,7 @@
 
 import functools
 import math
+import re
 import reprlib
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
@@ -21,6 +22,7 @@ from evoring.optimize.spaces.constants import Constant
 FLOAT_BYTES = len("-1.2345678901234567e-100")
 DECIMALS = Context(28, ROUND_HALF_EVEN, MIN_EMIN, MAX_EMAX, traps=[])  # the caller's own context may be coarser
 CLASS = "__class__"
+_LABELLED = re.compile(r"(-?[0-9]{1,20}(?:\.[0-9]+)?(?:e\+[0-9]+)?) #([0-9]{1,9})")
 Spare = Sequence[float] | None
 Cells = Iterator[tuple[str, Any]]
 
@@ -171,6 +173,8 @@ class Fixed(Part):
 
 
 class OneOf(Part):
+    """JSON takes 1.0 for 1. So a number that would pass for another option's, of the other type, becomes "1.0 #AT"."""
+
     def __init__(self, index: Number, options: list[Part]) -> None:
         self._index, self.options = index, options
         self._varying = [at for at, each in enumerate(options) if not each.is_fixed()]
@@ -182,13 +186,20 @@ class OneOf(Part):
         return {canonical(each.decode(())): at for at, each in last_first if each.is_fixed()}
 
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
-        at = self.option_of(structure)
-        self.options[at].encode(structure, point)
+        at, own = self.opened(structure)
+        self.options[at].encode(own, point)
         self._index.encode(at, point)
 
     def decode(self, point: Sequence[float]) -> Structure:
         at: int = self._index.decode(point)
-        return self.options[at].decode(point)
+        return self._labelled(at, self.options[at].decode(point))
+
+    def _labelled(self, at: int, own: Structure) -> Structure:
+        if isinstance(self.options[at], Number | Stepped) and not own % 1:
+            rival = self.options[self._first_with(own)]
+            kind = type(rival.space.low if isinstance(rival, Number | Stepped) else rival.value(own))
+            return own if kind is type(own) else f"{own!r} #{at}"
+        return own
 
     def outline(self) -> list[Any]:
         return ["Choice", *(option.outline() for option in self.options)]
@@ -197,27 +208,44 @@ class OneOf(Part):
         return max(option.most_bytes() for option in self.options)
 
     def value(self, structure: Structure) -> Any:
-        return self.options[self.option_of(structure)].value(structure)
+        at, own = self.opened(structure)
+        return self.options[at].value(own)
 
     def structure(self, value: Any, spare: Spare) -> Structure:
         """Of options that are equal, such as 1 and 1.0, that which is written like the value."""
         found = []
         for filling in dict.fromkeys((None, spare and tuple(spare))):
-            for option in self.options:
+            for at, option in enumerate(self.options):
                 with suppress(InvalidInput):
                     option.encode(structure := option.structure(value, filling), {})
-                    found.append(structure)
+                    found.append(self._labelled(at, structure))
         if not found:
             raise outside(value, self._index.path, "one of the options")
         return max(found, key=lambda each: _likeness(self.value(each), value))
 
     def cells(self, structure: Structure, name: str) -> Cells:
-        return self.options[self.option_of(structure)].cells(structure, name)
+        at, own = self.opened(structure)
+        return self.options[at].cells(own, name)
 
     def constants(self, structure: Structure) -> Iterator[Any]:
-        return self.options[self.option_of(structure)].constants(structure)
+        at, own = self.opened(structure)
+        return self.options[at].constants(own)
 
-    def option_of(self, structure: Structure) -> int:
+    def opened(self, structure: Structure) -> tuple[int, Structure]:
+        """Its option's place, and the structure as that option has it."""
+        if (
+            type(structure) is str
+            and (match := _LABELLED.fullmatch(structure))
+            and canonical(structure) not in self._fixed
+        ):
+            at, own = int(match[2]), (int if match[1].lstrip("-").isdecimal() else float)(match[1])
+            if at < len(self.options) and isinstance(option := self.options[at], Number | Stepped):
+                option.encode(own, {})
+                if type(own) is type(option.space.low) and self._labelled(at, own) == structure:
+                    return at, own
+        return self._first_with(structure), structure
+
+    def _first_with(self, structure: Structure) -> int:
         if self._fixed and (found := self._fixed.get(canonical(structure))) is not None:
             return found
         for at in self._varying:

@@ -89,24 +89,32 @@ def begin(batches: Batches, intake: Intake, data: Path) -> None:
     """The name of the peer's folder has its number. After a drain, its id is another."""
     peer = int(number) if (number := data.name.removeprefix("peer-").partition(".")[0]).isdecimal() else intake.peer
     if left := [(name, _left(intake, peer, name, batch), batch) for name, batch in batches.items()]:
-        intake.reserve(sum(given.fitness is None for _, share, _ in left for given in share))
+        intake.reserve(sum(given.fitness is None for _, share, _ in left for given in share.values()))
         taking = [_take(intake, *each) for each in left]
         intake.begin(lambda: asyncio.wait(taking), "given")
 
 
-def _left(intake: Intake, peer: int, name: str, batch: Batch) -> list[Given]:
-    """Of this peer's share."""
+def _left(intake: Intake, peer: int, name: str, batch: Batch) -> dict[int, Given]:
+    """Of this peer's share, by their places from its end.
+
+    Its progress is how many are left from the first unfinished one on, and a bit for each of those that has finished.
+    """
     takers = batch.takers or list(range(intake.run.peers))
     share = (
         [each for each in batch.given if not each.is_taken][takers.index(peer) :: len(takers)] if peer in takers else []
     )
     has_rejoined = peer != intake.peer and len(takers) == 1  # so all progress on this disk was its own
-    earlier = [left for each, (left, _) in intake.earlier_progress if each == name and has_rejoined]
-    left, _ = intake.progress.setdefault(name, (min([len(share), *earlier]), b""))
-    return share[len(share) - left :]
+    earlier = [progress for each, progress in intake.earlier_progress if each == name and has_rejoined]
+    left, finished = intake.progress.setdefault(name, min([(len(share), b""), *earlier], key=_standing))
+    done = int.from_bytes(finished)
+    return {place: share[-1 - place] for place in reversed(range(left)) if not done >> place & 1}
 
 
-def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> asyncio.Task[None]:
+def _standing(progress: tuple[int, bytes]) -> int:
+    return progress[0] - int.from_bytes(progress[1]).bit_count()
+
+
+def _take(intake: Intake, name: str, share: dict[int, Given], batch: Batch) -> asyncio.Task[None]:
     """The points are submitted in the loop's next turn, and so before any child has been bred."""
 
     async def keep(record: Record) -> bool:
@@ -138,13 +146,20 @@ def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> asynci
         if isinstance(record := await intake.evaluate(id, structure, reserved=given.fitness is None), Record):
             await intake.add(record, [(None, 0)], False, None)
 
+    async def take_and_note(place: int) -> None:
+        nonlocal unfinished
+        await take(share[place])
+        left = (unfinished := unfinished ^ 1 << place).bit_length()
+        done = (1 << left) - 1 ^ unfinished
+        intake.progress[name] = left, done.to_bytes((done.bit_length() + 7) // 8)
+
     async def follow(tasks: list[asyncio.Task[None]]) -> None:
-        for taken, task in enumerate(tasks, 1):
+        for task in tasks:
             await task
-            intake.progress[name] = len(tasks) - taken, b""
         if tasks:
             await intake.save()
 
+    unfinished = sum(1 << place for place in share)
     best = [batch.given[at] for at in worth_evaluating(batch.given if share else [], intake.run.problem.sign)]
     intake.note_known(batch.known if share else [])
-    return intake.spawn(follow([intake.spawn(take(given)) for given in share]))
+    return intake.spawn(follow([intake.spawn(take_and_note(place)) for place in share]))
