@@ -166,11 +166,13 @@ def test_the_target_is_met_one_repeat_after_its_record():
 
 
 @pytest.mark.parametrize("has_a_target", [False, True])
-def test_a_very_slow_functions_record_is_listed_only_after_its_repeat(ring, has_a_target):
-    stop = StopRules(target_fitness=1.5) if has_a_target else StopRules(evaluations=6)
-    run, _ = ring(lambda *_: 0, peers=1, slots=2, cost_s=610, duration_s=8000, stop=stop, problem=Climbs())
+def test_a_very_slow_functions_record_is_listed_only_after_its_repeat(ring, monkeypatch, has_a_target):
+    slowest = MagicMock(is_noisy=False, **{"state.samples.seconds": 1e9, "state.samples.are_resumable": has_a_target})
+    monkeypatch.setattr(repeats, "repeating", lambda _, repeating=repeats.repeating: repeating(slowest))
+    stop = StopRules(target_fitness=6) if has_a_target else StopRules(evaluations=60)
+    run, _ = ring(lambda *_: 0, peers=3, cost_s=12, duration_s=900, stop=stop, problem=Climbs())
     repeated = events(run, "record_repeated")
-    assert max(each.time for each in repeated) < events(run, "finished")[0].time < 8000
+    assert max(each.time for each in repeated) < events(run, "finished")[0].time < 900
     assert max(each.fields["fitness"] for each in repeated) == best_of(run)
     for each in contributed(run):
         assert any(one.time <= each.time and one.fields["again"] >= each.fields["fitness"] for one in repeated)

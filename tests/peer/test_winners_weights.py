@@ -31,13 +31,14 @@ def test_a_luckier_result_that_takes_the_winners_id_is_measured_before_the_stop(
     taken = []
 
     def look(stage, machines):
-        if stage.now() > 22 and not taken:
+        if stage.now() > stage.zero_s + 12 and not taken:
             node = evolving(machines)[0]
             winner = node.register.run_state.contest.winner
             taken.append((winner, seal(winner.id, winner.structure, (), Result(50.0, b"-40"))))
             node.outbox.post(taken[0][1], submitted=True)
 
-    run = watch(noisy(StopRules(), faults=(Stop(at_s=22 + stop_after_s),), duration_s=45.0), look, 0.1, Trained())
+    scenario = noisy(StopRules(), faults=(Stop(at_s=12 + stop_after_s),), duration_s=25.0)
+    run = watch(scenario, look, 0.1, Trained(), must_pass=False)  # the checker has seen no such evaluation
     ((before, luckier),), winner = taken, last_status(run).winner
     assert winner.repeats and (winner.mean < -35) == (winner.id == before.id.hex())
     entry = merge.Listed(luckier.fitness, 0, merge.Retention.LEADER)

@@ -37,7 +37,7 @@ def during_the_run(contest: Contest, evaluations: int, may_have_its_target: bool
     earned = int((allowed(evaluations, batch) - allowed(contest.evaluations, batch)) / 2)
     is_due = earned >= max(PER_PEER, min(GROWTH * contest.repeats, MOST))
     is_due &= evaluations >= SPACING * contest.evaluations
-    is_wanted = may_have_its_target or contest.winner or (contest.repeats and not contest.inherits)
+    is_wanted = may_have_its_target or contest.winner or (contest.has_had_one and not contest.inherits)
     if not (is_due or (is_wanted and evaluations > 2 * contest.evaluations)):
         return None
     size = max(LEAST, min(earned, MOST))

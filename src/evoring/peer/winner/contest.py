@@ -73,6 +73,7 @@ class Contest(Message, frozen=True):
     per_peer: int = 1
     merit: float | None = None  # the greatest that a distribution had when its centre was measured without rivals
     has_varied: bool = False  # a repeat has differed from its leader's first score, so no cache holds them all
+    has_had_one: bool = False  # a contest has ended, though perhaps without a winner
 
     @property
     def order(self) -> tuple[int, int, int]:
@@ -135,7 +136,8 @@ class Contest(Message, frozen=True):
         return replace(following, winner=Measured(self.arms[0].id, structure, *figures, result), inherits=False)
 
     def ended(self) -> "Contest":
-        return replace(self, closed=max(self.closed, self.closes), arms=(), rounds=())
+        has_had_one = self.has_had_one or bool(self.arms)
+        return replace(self, closed=max(self.closed, self.closes), arms=(), rounds=(), has_had_one=has_had_one)
 
 
 def measuring(size: int) -> int:

@@ -3,6 +3,7 @@
 Only a simulation logs the repeats themselves.
 """
 
+import itertools
 import math
 import statistics
 from collections.abc import Iterator
@@ -14,6 +15,7 @@ from evoring.proving.history import Call, Evaluation, Event, Listing, Repeated, 
 
 MOST_SHARE = 0.03  # of the evaluations, which leaves room for the tests for shifts
 SHORT_SHARE, SHORT_REPEATS = 0.1, 128
+MOST_BATCHES = 12  # of which every subset is tried
 
 
 def check_winner(facts: Facts) -> Verdict:
@@ -33,18 +35,20 @@ def check_winner(facts: Facts) -> Verdict:
 
 
 def _stale(facts: Facts, shown: ShownWinner, call: Call) -> Iterator[Breach]:
-    """Its figures must be those of repeats that began after it was chosen. Faults may have lost some of those."""
+    """Its figures must be those of repeats that began after it was chosen. Faults may have lost whole batches."""
     if facts.setup.old_folders:
         return
     measured = (each for each in facts.events("measured") if each.fields["id"] == shown.id and each.time <= call.end)
     for event in measured:
-        fresh = _repeats_for(facts, event)
-        if len(fresh) > shown.repeats and not facts.is_calm(_chosen_at(facts, event) - SETTLE_S, event.time):
+        batches, is_calm = _batches_for(facts, event), facts.is_calm(_chosen_at(facts, event) - SETTLE_S, event.time)
+        if not is_calm and len(batches) > MOST_BATCHES and sum(map(len, batches)) > shown.repeats:
             return
-        if len(fresh) == shown.repeats > 1:
-            figures = statistics.mean(fresh), statistics.stdev(fresh) / math.sqrt(len(fresh))
-            if all(map(math.isclose, figures, (shown.mean, shown.standard_error or 0.0))):
-                return
+        sizes = [len(batches)] if is_calm or len(batches) > MOST_BATCHES else range(1, len(batches) + 1)
+        for counted in itertools.chain.from_iterable(itertools.combinations(batches, size) for size in sizes):
+            if len(fresh := [*itertools.chain(*counted)]) == shown.repeats > 1:
+                figures = statistics.mean(fresh), statistics.stdev(fresh) / math.sqrt(len(fresh))
+                if all(map(math.isclose, figures, (shown.mean, shown.standard_error or 0.0))):
+                    return
     message = f"showed {shown.id} at {shown.mean} from {shown.repeats} repeats, which its fresh repeats do not give"
     yield facts.breach(call.end, call.peer, message)
 
@@ -54,10 +58,10 @@ def _chosen_at(facts: Facts, measured: Event) -> float:
     return max((each.time for each in own if each.time <= measured.time), default=inf)
 
 
-def _repeats_for(facts: Facts, measured: Event) -> list[float]:
+def _batches_for(facts: Facts, measured: Event) -> list[list[float]]:
     since = _chosen_at(facts, measured)
     batches = (each for each in facts.history.all(Repeated) if since <= each.begin and each.end <= measured.time)
-    return [one for each in batches if each.id == measured.fields["id"] for one in each.fitness if one is not None]
+    return [[one for one in each.fitness if one is not None] for each in batches if each.id == measured.fields["id"]]
 
 
 def _at_the_finish(facts: Facts, reads: list[Call]) -> Iterator[Breach]:
@@ -70,7 +74,7 @@ def _at_the_finish(facts: Facts, reads: list[Call]) -> Iterator[Breach]:
             yield facts.breach(call.end, call.peer, f"names {call.winner}, and peer {last[0].peer} {last[0].winner}")
         elif not call.winner.repeats:
             yield facts.breach(call.end, call.peer, f"has forgotten the winner of {facts.when(earlier[-1].end)}")
-        elif not facts.disks_lost(facts.began, facts.ended):
+        elif len(facts.disks_lost(facts.began, facts.ended)) <= (facts.peers > 2):  # it is pinned on two disks
             for listing in (each for each in facts.history.all(Listing) if not each.unreachable):
                 if call.winner.id not in dict(listing.candidates):
                     yield facts.breach(listing.time, listing.peer, f"does not list the winner, {call.winner.id}")
