@@ -111,4 +111,4 @@ def test_a_peer_that_has_yet_to_get_its_results_back_counts_as_unreachable():
 
     run = watch(ring(peers=4, duration_s=12), look, every_s=0.5, must_pass=False)
     tops = [each for each in run.history.all(Call) if each.operation == "top" and 14 < each.begin < run.zero_s + 12]
-    assert tops and all(each.unreachable == 1 for each in tops)
+    assert {each.unreachable for each in tops} == {1}

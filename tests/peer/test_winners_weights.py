@@ -31,7 +31,7 @@ def test_a_luckier_result_that_takes_the_winners_id_is_measured_before_the_stop(
     taken = []
 
     def look(stage, machines):
-        if stage.now() > stage.zero_s + 12 and not taken:
+        if stage.now() > 18 and not taken:
             node = evolving(machines)[0]
             winner = node.register.run_state.contest.winner
             taken.append((winner, seal(winner.id, winner.structure, (), Result(50.0, b"-40"))))

@@ -77,7 +77,7 @@ class Findings(Message, frozen=True):
     has_lost_elites: bool = False  # before they had copies, and nothing has outdone them
     grace_used_s: float = 0.0  # by a record that waits. Lists are exact for so much less
     untold: Rank = LOWEST  # a peer whose index differs has not said what it holds from this rank down
-    restoring: int = 0  # peers whose saved results are not back yet, so that they count as unreachable
+    restoring: bytes = b""  # peers whose saved results are not back yet, so that they count as unreachable
 
 
 class PollLeaders(Query[Findings], frozen=True):
@@ -110,7 +110,7 @@ class PollLeaders(Query[Findings], frozen=True):
             any(answer.has_lost_elites for answer in answers),
             max((answer.grace_used_s for answer in answers), default=0.0),
             max((answer.untold for answer in answers), default=LOWEST),
-            sum(answer.restoring for answer in answers),
+            peerset.union(answer.restoring for answer in answers),
         )
 
 
@@ -259,7 +259,7 @@ class LeaderPoll:
             index.digest,
             tuple(self._some(list(agreed), SOURCES)),
             unsure if is_sure else HIGHEST,
-            len(ctx.config.everyone - replies.answered) + first.restoring,
+            len(ctx.config.everyone - (replies.answered - peerset.unpack(first.restoring))),
             tuple(label.id for label in self._some(missing, MISSING_NAMED if self._register.awaited else len(missing))),
             any(not label.is_archived and label.id not in lost for label in index.labels),
             is_complete,
@@ -391,7 +391,7 @@ class LeaderPoll:
             self._outbox.has_lost_elites(),
             self._outbox.grace_used_s(),
             untold,
-            int(self._outbox.restoring_since < math.inf),
+            only_me if self._outbox.restoring_since < math.inf else b"",
         )
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:

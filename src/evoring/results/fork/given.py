@@ -116,6 +116,7 @@ def _standing(progress: tuple[int, bytes]) -> int:
 
 def _take(intake: Intake, name: str, share: dict[int, Given], batch: Batch) -> asyncio.Task[None]:
     """The points are submitted in the loop's next turn, and so before any child has been bred."""
+    unfinished = sum(1 << place for place in share)
 
     async def keep(record: Record) -> bool:
         """False if its bundle is gone."""
@@ -159,7 +160,6 @@ def _take(intake: Intake, name: str, share: dict[int, Given], batch: Batch) -> a
         if tasks:
             await intake.save()
 
-    unfinished = sum(1 << place for place in share)
     best = [batch.given[at] for at in worth_evaluating(batch.given if share else [], intake.run.problem.sign)]
     intake.note_known(batch.known if share else [])
     return intake.spawn(follow([intake.spawn(take_and_note(place)) for place in share]))
