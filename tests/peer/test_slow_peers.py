@@ -107,7 +107,7 @@ def test_no_list_is_exact_below_a_result_that_it_holds_back():
 def test_a_peer_that_has_yet_to_get_its_results_back_counts_as_unreachable():
     def look(stage, machines):
         if (node := evolving(machines).get(3)) and stage.now() > 8:
-            node.outbox.restoring_since = stage.now()
+            node.outbox.restoring_since = 1e18  # so that it is never overdue
 
     run = watch(ring(peers=4, duration_s=12), look, every_s=0.5, must_pass=False)
     tops = [each for each in run.history.all(Call) if each.operation == "top" and 14 < each.begin < run.zero_s + 12]
