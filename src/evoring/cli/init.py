@@ -1,5 +1,6 @@
 """`evoring init` and `evoring client-file`."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -85,7 +86,9 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
 def _identity_of_seeds(problem: ProblemSettings) -> dict[str, str]:
     from evoring.model.export import read_manifest
 
-    return read_manifest(Path(problem.path_of(problem.seed_from))).identity if problem.seed_from else {}
+    with suppress(InvalidInput):  # loading the problem says why
+        return read_manifest(Path(problem.path_of(problem.seed_from))).identity if problem.seed_from else {}
+    return {}
 
 
 def write_new_run(run: Run, path: Path) -> None:
