@@ -65,4 +65,4 @@ A model that had written none of this killed a wiped peer three times while it r
 ## What is left
 
 A checkpoint of the database still delays the next commit by three syncs, for small weights as for large. A slow disk makes one for each 200 MB or more of its log.
-A FUSE file system may take `syncfs` for less than an `fsync` of each file. That was not tested.
+`syncfs` [has since been removed](bugs/repair-waits-for-other-programs-data.md), because an ordinary repair did get there.

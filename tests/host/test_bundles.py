@@ -9,7 +9,7 @@ import threading
 
 import pytest
 
-from evoring.host.bundles import shelf, transfer
+from evoring.host.bundles import group_commit, shelf, transfer
 from evoring.peer.ports import DiskError
 from evoring.system.bundles import format
 from evoring.system.bundles.format import CHUNK_BYTES, DRAFT, SYNCING, path_of
@@ -32,7 +32,7 @@ def ignore(count):
 async def test_a_fetched_bundle_is_synced_before_it_is_named_and_outlasts_the_process(tmp_path, monkeypatch):
     async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
         bundle, counts, synced = await kept(one), [], []
-        monkeypatch.setattr(shelf, "sync", lambda path: synced.append((path, os.listdir(other.folder))))
+        monkeypatch.setattr(group_commit, "sync", lambda path: synced.append((path, os.listdir(other.folder))))
         assert await other.fetch(bundle, one.address, counts.append)
         assert len(WEIGHTS) < sum(counts) < len(WEIGHTS) + 1000
         syncing = path_of(other.folder, bundle.name, SYNCING)
@@ -142,7 +142,7 @@ def test_a_survey_spares_the_file_of_a_live_writer(tmp_path):
 async def test_a_discard_undoes_what_came_before_it_and_nothing_after(tmp_path, monkeypatch):
     async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
         bundle, syncing, go = await kept(one), threading.Event(), threading.Event()
-        monkeypatch.setattr(shelf, "sync", lambda path: (syncing.set(), go.wait()))
+        monkeypatch.setattr(group_commit, "sync", lambda path: (syncing.set(), go.wait()))
         first = asyncio.create_task(other.fetch(bundle, one.address, ignore))
         await until(syncing.is_set)
         other.discard([bundle.name])
@@ -182,7 +182,7 @@ async def test_small_bundles_are_checked_and_synced_together(tmp_path, monkeypat
         damaged, missing, *sound = some = [await kept(one, WEIGHTS[:size]) for size in range(100, 110)]
         flip(path_of(one.folder, damaged.name), 150)
         path_of(one.folder, missing.name).unlink()
-        monkeypatch.setattr(shelf, "sync", (synced := []).append)
+        monkeypatch.setattr(group_commit, "sync", (synced := []).append)
         await other.keep(await one.contents(some))
         assert [each for each in some if other.has(each.name)] == sound and content(other, sound[0]) == WEIGHTS[:102]
         files = sorted(path_of(other.folder, each.name, SYNCING) for each in sound)

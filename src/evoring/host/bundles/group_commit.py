@@ -1,26 +1,30 @@
-"""Settles any number of files with one thread, by syncing their whole file system.
+"""Syncs files side by side, so that a slow disk can serve them all with one commit.
 
-Each sync covers the content and the names of the files that came during the one before, so a file waits for two at
-most. They also flush other programs' data, so this is only for files that would otherwise queue for syncs of their own.
+Each file has an `fsync` of its own. A sync of the whole file system would wait for all that other programs have
+written, and an overlay does not pass its errors on.
+
+A *group* is the files that came while the one before was being synced. So a file waits for two syncs at most, and holds
+a thread only during its own.
 """
 
 import contextlib
-import ctypes
-import os
+import resource
 import threading
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Collection, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 
-_libc = ctypes.CDLL(None, use_errno=True)
-_WAIT_AFTER = 4  # SYNC_FILE_RANGE_WAIT_AFTER
+from evoring.model.syncing import sync
+
+THREADS = min(4096, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4)  # of one group, each with a descriptor
 
 _Job = tuple[Sequence[Path], Future[bool]]
 
 
 class GroupCommit:
     def __init__(self, folder: Path) -> None:
-        self._folder = folder
+        self._folders = folder, folder.parent
         self._lock = threading.Lock()
         self._waiting: list[_Job] = []
         self._is_running = False
@@ -45,48 +49,49 @@ class GroupCommit:
                 if not jobs:
                     self._is_running = False
                     return
-            try:
-                sync_file_system(self._folder)
-            except OSError as error:
-                for job in jobs:
-                    _fail(job, error)
-            else:
-                for job in jobs:
-                    _rename(job)
+            errors = _sync_all([path for paths, _ in jobs for path in paths], self._folders)
+            for paths, outcome in jobs:
+                try:
+                    _rename(paths, self._folders, errors)
+                except OSError as error:
+                    outcome.set_exception(error)
+                else:
+                    outcome.set_result(True)
 
 
-def sync_file_system(folder: Path) -> None:
-    _call(folder, _libc.syncfs)
+def settle(paths: Sequence[Path], folders: Sequence[Path]) -> None:
+    """As `GroupCommit.settle`, but at once."""
+    _rename(paths, folders, _sync_all(paths, folders))
 
 
-def require_written(path: Path) -> None:
-    """`syncfs` reports a failed write only to its next caller, who may be syncing other files. This takes no sync."""
-    _call(path, _libc.sync_file_range, ctypes.c_int64(0), ctypes.c_int64(0), _WAIT_AFTER)
+def _sync_all(files: Sequence[Path], folders: Collection[Path]) -> dict[Path, OSError]:
+    """After a failed sync the cache shows bytes that the disk lacks, and a second sync succeeds. So the file goes."""
+    errors, unsynced, helpers = dict[Path, OSError](), deque([*files, *folders]), list[threading.Thread]()
+
+    def sync_some() -> None:
+        with contextlib.suppress(IndexError):
+            while path := unsynced.popleft():
+                try:
+                    sync(path)
+                except OSError as error:
+                    errors[path] = error
+                    if error.filename is None and path not in folders:  # it was opened
+                        with contextlib.suppress(OSError):
+                            path.unlink()
+
+    with contextlib.suppress(RuntimeError):  # the process may have no more threads
+        while len(unsynced) > 1 and len(helpers) < min(THREADS, len(files) + len(folders) - 1):
+            (helper := threading.Thread(target=sync_some, name="bundles", daemon=True)).start()
+            helpers.append(helper)
+    sync_some()
+    for helper in helpers:
+        helper.join()
+    return errors
 
 
-def _call(path: Path, function: Callable[..., int], *arguments: object) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        if function(descriptor, *arguments):
-            raise OSError(number := ctypes.get_errno(), os.strerror(number))
-    finally:
-        os.close(descriptor)
-
-
-def _rename(job: _Job) -> None:
-    try:
-        for path in job[0]:
-            require_written(path)
-            path.rename(path.with_suffix(""))
-    except OSError as error:
-        _fail(job, error)
-    else:
-        job[1].set_result(True)
-
-
-def _fail(job: _Job, error: OSError) -> None:
-    """After a failed sync the cache shows bytes that the disk lacks, and a second sync succeeds. So the files go."""
-    for path in job[0]:
-        with contextlib.suppress(OSError):
-            path.unlink()
-    job[1].set_exception(error)
+def _rename(paths: Sequence[Path], folders: Sequence[Path], errors: dict[Path, OSError]) -> None:
+    for path in (*paths, *folders):
+        if path in errors:
+            raise errors[path]
+    for path in paths:
+        path.rename(path.with_suffix(""))

@@ -16,7 +16,7 @@ from concurrent.futures import Future
 from pathlib import Path
 
 from evoring.host.absence import exists
-from evoring.host.bundles.group_commit import GroupCommit
+from evoring.host.bundles.group_commit import GroupCommit, settle
 from evoring.model.record import Bundle
 from evoring.model.syncing import sync
 from evoring.system.bundles import format
@@ -37,12 +37,12 @@ BLOCK_BYTES = 4096
 USED = ".used"  # beside the folder: a file that says that the folder has had bundles
 VOLUME = ".volume"  # likewise: its real path and its mount point, if it had a volume of its own
 AWAY = ".away"  # likewise: the whole folder has been missing, and no operator has said that it is gone for good
-SYNCS = 256  # of single files at once, each with two threads. Further files share their syncs
+SYNCS = 256  # of single files at once, each with two threads. Further files wait for a group
 _syncs = threading.Semaphore(min(SYNCS, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 8))  # two descriptors each
 _SUFFIXES = DRAFT, PARTIAL, SYNCING, ""
 _FILE = re.compile(f"([0-9a-f]{{64}})({'|'.join(map(re.escape, _SUFFIXES))})")
 
-Settled = bool | Future[bool]  # the latter while it waits for syncs that it shares
+Settled = bool | Future[bool]  # the latter while it waits for its group
 
 
 class Shelf:
@@ -242,7 +242,7 @@ class Shelf:
                     return self._group.settle(paths)
                 taken.callback(_syncs.release)
             is_new = (handle := self._handle) is None or handle != self._named
-            _settle(paths, [self.folder] + [self.folder.parent] * is_new)
+            settle(paths, [self.folder] + [self.folder.parent] * is_new)
             self._named = handle if self._is_marked else None
         return True
 
@@ -301,33 +301,6 @@ def _is_abandoned(entry: os.DirEntry[str], lock: Path) -> bool:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return True
     return is_old and not lock.exists()
-
-
-def _settle(paths: list[Path], folders: list[Path]) -> None:
-    """After a failed sync the cache shows bytes that the disk lacks, and a second sync succeeds. So the file goes."""
-    errors, unsynced = list[OSError](), iter(paths + folders)
-
-    def sync_some() -> None:
-        for path in unsynced:
-            try:
-                sync(path)
-            except OSError as error:
-                errors.append(error)
-                if error.filename is None and path not in folders:  # it was opened
-                    with contextlib.suppress(OSError):
-                        path.unlink()
-
-    helpers = [threading.Thread(target=sync_some, name="bundles", daemon=True) for _ in paths[1:] + folders]
-    with contextlib.suppress(RuntimeError):  # the process may have no more threads
-        for helper in helpers:
-            helper.start()
-    sync_some()
-    for helper in filter(threading.Thread.is_alive, helpers):
-        helper.join()
-    if errors:
-        raise errors[0]
-    for path in paths:
-        path.rename(path.with_suffix(""))
 
 
 def _is_sound(path: Path, bundle: Bundle) -> bool:
