@@ -1,7 +1,9 @@
 """Rows outlast a power cut, and a copy is given up only for copies that are intact."""
 
+import asyncio
 import errno
 import os
+import threading
 from unittest.mock import MagicMock
 
 import pytest
@@ -89,3 +91,21 @@ def test_rows_that_a_full_disk_refuses_are_offered_at_each_look_and_written_late
         assert [row.number for row in read([tmp_path], {0: 10})[0]] == list(range(1, 11))
 
     session(tmp_path, work)
+
+
+def test_a_commit_can_wait_until_its_rows_are_in_the_file(tmp_path, monkeypatch):
+    def append_when_waited_for(self, append=writer.Writer.append):
+        is_waiting.wait()
+        append(self)
+
+    async def work(log):
+        add(log, [1, 2])
+        log.write_now()
+        asyncio.get_running_loop().call_soon(is_waiting.set)
+        await log.written()
+        return read([tmp_path], {0: 2})[0]
+
+    is_waiting = threading.Event()
+    monkeypatch.setattr(writer.Writer, "append", append_when_waited_for)
+    monkeypatch.setattr("evoring.host.history.log.STALLED_S", 60)
+    assert len(session(tmp_path, work)) == 2

@@ -212,6 +212,9 @@ class History:
 
     def add_descent(self, peer: int, descent: Descent) -> None: ...
 
+    async def written(self) -> None:
+        """Waits until the rows of `write_now` would outlast a kill, unless the disk stalls."""
+
     def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None: ...
 
     def count_apart(self, peer: int) -> None:

@@ -56,6 +56,7 @@ class HistoryLog(History):
         self._code: str | None = None
         self._peer = 0
         self._was_refused = False  # the last write
+        self._is_writing = False  # rows for which no commit has waited
         self._timer: asyncio.TimerHandle | None = None
         self._chores: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._serve, name="history", daemon=True)
@@ -83,6 +84,7 @@ class HistoryLog(History):
         elif purpose == "search" and not output.infeasible and output.pruned is None:
             self._gauge.note(True, output.seconds)
         self._batcher.add(order, output, Stretch(order.peer, session, purpose, number, place, rows))
+        self._is_writing = True
         self._write_soon(order.peer)
         if self._batcher.is_full:
             self.write_now()
@@ -98,6 +100,13 @@ class HistoryLog(History):
         self._batcher.seal()
         if self._backlog.blocks:
             self._wake_the_thread()
+
+    async def written(self) -> None:
+        if self._is_writing:
+            self._is_writing = False
+            with suppress(TimeoutError):
+                async with asyncio.timeout(STALLED_S):
+                    await self._on_the_thread(lambda: None)
 
     def add_descent(self, peer: int, descent: Descent) -> None:
         self._try_later(lambda: self._files.add(self._files.new_name(peer, DESCENT), msgspec.json.encode(descent)))

@@ -478,6 +478,7 @@ class Replicator:
             waiters, self._commit_waiters = [*self._commit_waiters, self._committing], []
             taken = self._take(self.holders())
             snapshot = taken.snapshot
+            await self._ctx.history.written()  # no row is made again for a result that a commit has counted
             plan = self._snapshots.plan(me, snapshot.manifest)
             saved = await self._snapshots.save(plan, [snapshot.records[ref] for ref in sorted(plan.lacking)])
             self._tried = taken
