@@ -68,5 +68,5 @@ The simulator shows the same rate with no other load. One peer of 64 evaluators 
 | 1.2 | 0.17 | Over 40, and rising until the delay ends | The same |
 | 1.2, with batches of at least 1 MB | Uneven | Up to about 24 | The same |
 
-**This is open,** with [a test](../tests/known_issues/test_long_round_trips.py). Large batches alone do not keep the 15 s, and they would block narrow links. Taking a small call's round trip off a batch's time was not tried: on a narrow link that round trip is the queue which the batches themselves have made.
+This was [fixed later](bugs/batches-shrink-for-a-long-round-trip.md). Large batches alone do not keep the 15 s, and they would block narrow links. Taking a small call's round trip off a batch's time was not tried then: on a narrow link that round trip is the queue which the batches themselves have made.
 A fix needs to tell the two apart, as by whether a smaller batch came sooner.

@@ -68,7 +68,7 @@ One wrong turn: the window's change first seemed to raise the ring's evaluations
 ## What is left
 
 `test_lagging_weights.py` can still fail by chance. On one seed, a download timed out after the finish. Downloads were waiting for a fetch slot, or in the queue of the one peer that everyone was repairing from, though other sources were named.
-A fetch passes the waiting ones only if its *first* source is another lender. Beginning with the least asked source should mend that, and was not tried. `tests/known_issues/test_busy_lender.py` shows it.
+A fetch passes the waiting ones only if its *first* source is another lender. That was [fixed later](bugs/download-waits-behind-a-busy-lender.md).
 
 ## On real links
 

@@ -34,6 +34,7 @@ from evoring.peer.context import Context
 from evoring.peer.distribution import Owner
 from evoring.peer.inventory import Inventories
 from evoring.peer.island_replication.adoption import Adoption
+from evoring.peer.island_replication.first_results import FirstResults
 from evoring.peer.island_replication.manifest import SavedState
 from evoring.peer.island_replication.replica import SavedStateReplica
 from evoring.peer.island_replication.replicator import Replicator
@@ -255,6 +256,7 @@ class Node:
         )
         parts = evaluator, breeders, state, self.replicator, self.migration, self.failures
         self.breeder: Breeder = Breeder(ctx, *parts, wake, lambda: self.termination.allowance(), look)
+        self.breeder.at_first = FirstResults(ctx, self.writer.link.speed_up_to, wake.set).most
         self.breeder.calls.left_s = lambda: (ctx.run.stop.duration_s or math.inf) - self.progress.elapsed_s
         self.pushes: Pushes = Pushes(
             ctx,
@@ -263,7 +265,7 @@ class Node:
             register,
             self.lookup,
             self.replicator,
-            self.transfer.uplink.crossing,
+            self.transfer.uplink,
             lambda: self.progress.elapsed_s,
             lambda: self.breeder.evaluation_s,
         )

@@ -6,6 +6,9 @@ differ. The receiver walks through that list once: acknowledged entries first, a
 Several senders share the work, since each walk skips what another has asked for. It comes back to those at its end,
 and takes them over if the other sender is slow. Two new holders begin at opposite ends, so that the last holder of
 a segment spends its link on a second copy of every entry before a third.
+
+A bundle that is fetched by itself needs a connection of its own. So small ones come in batches, over the connections
+that messages use. From a far site far larger ones do, and two batches are under way at once.
 """
 
 import asyncio
@@ -14,17 +17,19 @@ import math
 from collections.abc import Awaitable, Iterator
 from dataclasses import dataclass, field
 
-from evoring.model.record import Record
+from evoring.model.record import Bundle, Record
 from evoring.peer.archive.link import SEND_S
 from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Span, Version
-from evoring.peer.replication.bundles import FETCHES, SMALL_BYTES
+from evoring.peer.replication.bundles import FAR_SMALL_BYTES, FETCHES, SMALL_BYTES
 from evoring.peer.replication.lending import Borrow, Return
 from evoring.peer.replication.offers import ASK_S, TRIES, Answer, Offers, Stored
 from evoring.peer.replication.records import intact_records
+from evoring.peer.replication.slots import SLOTS_PER_PEER
 from evoring.peer.replication.transfer import Blob, Pull, Received, Transfer
 from evoring.peer.rpc.calls import Message, Request, Stranger
+from evoring.peer.rpc.health import FAR_S
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now
 
@@ -53,6 +58,13 @@ class AskPlace(Request[int], frozen=True):
     """Answered with how many other applicants have lately begun to copy from the receiver before this one."""
 
 
+class AskPace(Request[float], frozen=True):
+    """Answered with the share of the offered acknowledged entries that has arrived each second, from any peer."""
+
+    traffic = "repair"
+    segment: Span
+
+
 class Page(Message, frozen=True):
     labels: list[Label]
     checksums: list[int]  # of their records
@@ -74,6 +86,9 @@ FOR_SHELTERS = AskPlace, ListSegment, Pull, Received, Borrow, Return
 
 @dataclass(eq=False)
 class _Walk:
+    began: float = field(default_factory=now)
+    pinned: list[Label] = field(default_factory=list)  # those that were wanted at first
+    bundles: dict[bytes, Bundle] = field(default_factory=dict)  # by id, of the entries that have come
     wanted: dict[bytes, Label] = field(default_factory=dict)
     checksums: dict[bytes, int] = field(default_factory=dict)  # by id, of all that were listed
     writes: list[asyncio.Task[bool]] = field(default_factory=list)
@@ -94,13 +109,14 @@ class Intake:
         self._archive = archive
         self._offers = offers
         self._transfer = transfer
-        self._taking: set[tuple[Span, int]] = set()  # with the sender
+        self._taking: dict[tuple[Span, int], _Walk] = {}  # by segment and sender
         self._asked: dict[bytes, tuple[_Walk, float]] = {}  # by id: by which walk, and when
         self._read_back: set[bytes] = set()
         self._read_back_at = -math.inf
         self._shelters_at: dict[str, float] = {}  # by address: when to copy from it again
         self._sheltering: dict[str, float] = {}  # the applicants that copy from this peer, and since when
         ctx.rpc.serve(AskPlace, self._on_ask_place)
+        ctx.rpc.serve(AskPace, self._on_ask_pace)
         ctx.rpc.serve(Offer, self._on_offer)
         ctx.rpc.serve(ListSegment, self._on_list)
 
@@ -127,7 +143,8 @@ class Intake:
         place = await self._ctx.rpc.call(Stranger(address), AskPlace(), ASK_S, TRIES) or 0
         await asyncio.sleep(SEND_S * (place > 1))
         for span in list(self._ctx.config.spans)[:: -1 if place else 1]:
-            await self._copy(Offer(span, [], from_the_end=bool(place)), list(range(BUCKETS)), Stranger(address))
+            offer = Offer(span, [], from_the_end=bool(place))
+            await self._copy(offer, list(range(BUCKETS)), Stranger(address), _Walk())
         self._shelters_at[address] = now() + SHELTER_EVERY_S
 
     def _on_ask_place(self, request: AskPlace, sender: int) -> int:
@@ -150,8 +167,20 @@ class Intake:
             return Answer(Stored.SLOW)
         if (offer.segment, sender) in self._taking:
             return Answer(Stored.NOT_YET)
-        self._taking.add((offer.segment, sender))
+        self._taking[offer.segment, sender] = _Walk()
         return self._offers.take(functools.partial(self._take, offer, sender))
+
+    def _on_ask_pace(self, request: AskPace, sender: int) -> float:
+        if not (walk := self._taking.get((request.segment, sender))) or not walk.pinned:
+            return 0.0
+        bundles = {id: bundle for each in self._taking.values() for id, bundle in each.bundles.items()}
+        lacking = {each.id: each.size_bytes for each in walk.pinned if self._archive.label(each.id) is None}
+        begun_bytes = sum(self._ctx.bundles.arrived_bytes(bundles[id]) for id in lacking.keys() & bundles.keys())
+        share = 1 - (sum(lacking.values()) - begun_bytes) / sum(each.size_bytes for each in walk.pinned)
+        return share / max(now() - walk.began, LOOK_AGAIN_S)
+
+    def _is_far(self, sender: int) -> bool:
+        return self._ctx.health.least_s(sender) > FAR_S
 
     def _differing(self, offer: Offer) -> list[int]:
         mine = self._segment(offer.segment).digests
@@ -169,9 +198,9 @@ class Intake:
         try:
             if offer.read_back and not await self._read_all(offer.segment):
                 return Stored.CANNOT
-            stored = await self._copy(offer, self._differing(offer), sender)
+            stored = await self._copy(offer, self._differing(offer), sender, self._taking[offer.segment, sender])
         finally:
-            self._taking.remove((offer.segment, sender))
+            del self._taking[offer.segment, sender]
         self._note_behind(offer.segment, stored != Stored.YES)
         return stored if self._may_confirm(offer) else Stored.NOT_YET
 
@@ -190,10 +219,10 @@ class Intake:
             self._read_back.update(batch)
         return True
 
-    async def _copy(self, offer: Offer, buckets: list[int], sender: int) -> Stored:
-        walk = _Walk()
+    async def _copy(self, offer: Offer, buckets: list[int], sender: int, walk: _Walk) -> Stored:
         is_served = await self._list(offer.segment, buckets, sender, walk)
         queue = _in_order(list(walk.wanted.values()), offer.from_the_end)
+        walk.pinned = [each for each in queue if each.retention > Retention.LEADER]
         while queue and is_served:
             keep = functools.partial(self._keep, walk, sender)
             is_served = await self._transfer.pull(sender, (ENTRIES, 0), self._claim(walk, queue), keep)
@@ -256,9 +285,11 @@ class Intake:
         if records := [each for each in intact if not walk.wanted[each.id].outdoes(label_of(each, ctx.sign))]:
             retentions = {each.id: walk.wanted.pop(each.id).retention_for(label_of(each, ctx.sign)) for each in records}
             small = [record for record in records if not record.bundle]
-            if batched := [each for each in records if each.bundle and each.bundle.size <= SMALL_BYTES]:
+            walk.bundles.update((each.id, bundle) for each in records if (bundle := each.bundle))
+            small_bytes = FAR_SMALL_BYTES if self._is_far(sender) else SMALL_BYTES
+            if batched := [each for each in records if each.bundle and each.bundle.size <= small_bytes]:
                 walk.writes.append(ctx.spawn(self._put_together(walk, batched, retentions, sender)))
-            for record in [each for each in records if each.bundle and each.bundle.size > SMALL_BYTES]:
+            for record in [each for each in records if each.bundle and each.bundle.size > small_bytes]:
                 walk.writes.append(ctx.spawn(self._put_large(walk, record, retentions[record.id], sender)))
             if size_bytes := sum(len(record.body) + OVERHEAD_BYTES for record in small):
                 walk.writes.append(await self._offers.write_behind(self._archive.put(small, retentions), size_bytes))
@@ -282,7 +313,9 @@ class Intake:
             async with walk.pulling:
                 lacking = (id for id, bundle in bundles.items() if not fetcher.has(bundle.name))
                 if walk.gets_batches:
-                    walk.gets_batches = await self._transfer.pull(sender, (SMALL_BUNDLES, 0), lacking, keep)
+                    pull = functools.partial(self._transfer.pull, sender, (SMALL_BUNDLES, 0), lacking, keep)
+                    further = [self._ctx.spawn(pull()) for _ in range((SLOTS_PER_PEER - 1) * self._is_far(sender))]
+                    walk.gets_batches = all([await pull(), *[await each for each in further]])
             await asyncio.gather(*writes)
             here = [each for each in records if fetcher.has(bundles[each.id].name)]
             rest = (each for each in records if not fetcher.has(bundles[each.id].name))
@@ -302,7 +335,8 @@ class Intake:
                 await self._ctx.bundles.arrival(record.bundle, storing)
             if not storing.done():
                 self._archive.note_incoming([record], {record.id: retention})
-                await storing
+                if not await storing and await self._ctx.bundles.outlasts_a_hang(record.bundle):
+                    await (storing := self._ctx.spawn(self._archive.put([record], {record.id: retention})))
                 self._archive.forget_incoming([record])
             return storing.result() or not self._archive.wants(label, record.checksum)
 

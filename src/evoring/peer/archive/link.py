@@ -3,7 +3,8 @@
 Ordinary copies mostly wait for round trips and disks, and may go to a neighbour behind the same uplink.
 So the peer sends padding to some others: a second's worth at the speed that it needs. It works up to
 that from a little, and stops at the first step that is late, so that it does not fill a link that is far too slow.
-A link that has not been measured is too slow for anything.
+A link that has not been measured is too slow for anything. None is measured while last copies need it.
+Padding goes many messages at a time, but repair only a few batches each round trip, which bounds a far link's speed.
 
 Peers behind one uplink may have to repair at the same time. Any of a zone may share one, so they all take the last
 step together, each for what it has admitted, and each goes by the speed that it got. The zone's first peer calls them
@@ -22,7 +23,9 @@ from msgspec.structs import replace
 
 from evoring.peer.context import Context
 from evoring.peer.ports import SHORT_PAYLOAD_BYTES
+from evoring.peer.replication.scheduler import BATCH_BYTES, Scheduler
 from evoring.peer.rpc.calls import Request
+from evoring.peer.rpc.health import FAR_S
 from evoring.peer.waiting import now
 
 SEND_S = 25.0  # of P1's 30 s. The rest is for noticing a failure, and for the syncs
@@ -31,11 +34,12 @@ PROBE_S = 1.0
 PADDING_BYTES = 500_000  # in one message
 RECEIVERS = 3
 MOST_AT_ONCE = 64  # messages, so that a distant link is in use while the answers come back
+BATCHES_A_ROUND_TRIP = 5  # of six: each of three segments has two senders, or two new holders
 TRUSTED_S = 300.0
 AGAIN_S = (3.0, 24.0)  # after one measurement that was too low, and after many
 CROWDED_REST_S = 120.0
 SMALL_PART = 1 / 8
-FIRST_STEP_BYTES = 16_000
+FIRST_STEP_BYTES, LARGEST_STEP_BYTES = 16_000, 8_000_000
 ROUND_TRIP_S = 0.3
 
 
@@ -71,8 +75,9 @@ class Begin(Request[bool], frozen=True):
 
 
 class Link:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Context, uplink: Scheduler) -> None:
         self._ctx = ctx
+        self._uplink = uplink
         self._turns = itertools.count(ctx.session, RECEIVERS)  # of the receivers
         self._bytes_per_s = 0.0
         self._probe_bytes = 0  # a small probe may pass in one burst, which says little of a larger one
@@ -109,7 +114,8 @@ class Link:
             return False
         if rest_s == math.inf:
             return False
-        self._measuring = self._measuring or self._ctx.spawn(self._measure(needed))
+        if not (self._measuring or self._uplink.is_filled_by_last_copies):
+            self._measuring = self._ctx.spawn(self._measure(needed))
         return None
 
     async def admits_leaders(self, size_bytes: int, is_stopping: bool) -> bool:
@@ -124,6 +130,16 @@ class Link:
         if self.sends_in_time(size_bytes, AGAIN_S[1]) is None and self._measuring and self._ctx.store.is_slow:
             await asyncio.wait([self._measuring], timeout=PROBE_S / 2)
         return bool(self.sends_in_time(size_bytes, AGAIN_S[1]))
+
+    async def speed_up_to(self, enough: float) -> float:
+        """In bytes a second. It doubles the padding until that shows enough, or takes long enough to show the link."""
+        size_bytes = LEAST_PROBE_BYTES
+        while (bytes_per_s := await self._speed_of(size_bytes, 2 * PROBE_S)) < enough:
+            telling_s = PROBE_S / 2 + 4 * self._ctx.health.longest_way_s  # a new connection begins slowly
+            if size_bytes > min(bytes_per_s * telling_s, LARGEST_STEP_BYTES / 2):
+                break
+            size_bytes *= 2
+        return bytes_per_s
 
     async def _measure(self, needed: float) -> None:
         if (most := await self._work_up_to(needed)) < math.inf:
@@ -155,7 +171,7 @@ class Link:
         is_trusted = now() - self._measured_at < TRUSTED_S and _probe_bytes(part) <= self._probe_bytes
         adds_nothing = (is_trusted or self._ctx.health.is_crowded) and not self._counted_on
         if not (request.is_repeat or self._measuring or is_busy or adds_nothing):
-            if self._sits_out(request.needed):
+            if self._sits_out(request.needed) or self._uplink.is_filled_by_last_copies:
                 return Stage.SITS_OUT
             if not _is_dwarfed(part, request.needed):
                 self._preparing = self._ctx.spawn(self._work_up_to(part))
@@ -274,7 +290,8 @@ class Link:
         sending = {ctx.spawn(send(peer)) for peer in receivers}
         while sending and arrived_bytes < size_bytes:
             _, sending = await asyncio.wait(sending, return_when=asyncio.FIRST_COMPLETED)
-        return bytes_per_s
+        way_s = min(map(ctx.health.least_s, receivers), default=0.0)
+        return min(bytes_per_s, BATCHES_A_ROUND_TRIP * BATCH_BYTES / way_s) if way_s > FAR_S else bytes_per_s
 
 
 async def _stage_of(work: asyncio.Task[object] | None) -> Stage:

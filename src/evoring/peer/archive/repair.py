@@ -2,8 +2,8 @@
 
 New entries arrive with all their copies, so a segment that has only grown is offered again after a while, not at once.
 
-A new holder that takes long gets a stand-in, since its link may be narrow. The stand-in's transfer is less urgent, so
-it takes little from the others if the narrow link is the sender's own.
+A new holder that takes long gets a stand-in, since its link may be narrow. But the narrow link may be the sender's own.
+So a large segment's new holders, which begin at opposite ends, get none while their *paces* add up to a copy in time.
 
 A peer whose own disk is slow would only add to the load, so it stands in for a slow holder only if the sender has the
 last copy.
@@ -20,7 +20,8 @@ import math
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
-from evoring.peer.archive.intake import ENTRIES, SMALL_BUNDLES, Intake, Offer
+from evoring.peer.archive.intake import ENTRIES, SMALL_BUNDLES, AskPace, Intake, Offer
+from evoring.peer.archive.link import SEND_S
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.archive.writes import Writer
 from evoring.peer.consensus.register import Register
@@ -30,11 +31,12 @@ from evoring.peer.membership.config import Span
 from evoring.peer.membership.config import Version as ConfigVersion
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.replication.bundles import SMALL_BYTES
+from evoring.peer.replication.bundles import FAR_SMALL_BYTES
 from evoring.peer.replication.keeper import Confirmation, Keeper
-from evoring.peer.replication.offers import SLOW_JOB_S, Offers, Stored
+from evoring.peer.replication.offers import ASK_S, SLOW_JOB_S, Offers, Stored
 from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.records import as_blob
+from evoring.peer.replication.scheduler import BATCH_BYTES
 from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import Unreadable
@@ -42,8 +44,7 @@ from evoring.peer.waiting import now
 
 OFFERS_WITHIN_S = 4.0
 NEW_ENTRIES_S = 10.0
-FAIR_SHARE = 0.25  # of this peer's link
-LEAST_BYTES_PER_S = 1e6
+ALONE_S = 20.0  # for one new holder. Its stand-in begins at the other end, and so costs it no time
 AUDIT_S = 300.0
 RING_START_S = 15.0
 BEHIND_S = 15.0  # unless it is offered again: the sender may be gone
@@ -74,7 +75,6 @@ class Repair(Keeper[Span, Version]):
         self._archive = archive
         self._register = register
         self._writer = writer
-        self._uplink = transfer.uplink
         self._ring_due = now() + RING_START_S
         self._offers_due = now() + OFFERS_WITHIN_S
         self._config = ctx.config
@@ -82,6 +82,7 @@ class Repair(Keeper[Span, Version]):
         self._begun: set[bytes] | None = None  # writes that have been under way since the hand-over began
         self._stayed_at = -math.inf  # when it last got a config in which it stays
         self._new_since: dict[Span, dict[int, float]] = {}  # holders that have yet to confirm acknowledged entries
+        self._paces: dict[Span, dict[int, float]] = {}  # of those, as they last said
         self._from_the_end: dict[tuple[Span, int], bool] = {}  # of the offers under way
         self._failed: set[tuple[Span, int]] = set()  # holders whose last offer ended in a refusal or in silence
         register.listeners.append(self._on_run_state)
@@ -181,7 +182,7 @@ class Repair(Keeper[Span, Version]):
 
     async def _read_bundles(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         ids = self._archive.first_that_fit(wanted.names, room_bytes)
-        bundles = {id: each for id in ids if (each := self._archive.bundles.get(id)) and each.size <= SMALL_BYTES}
+        bundles = {id: each for id in ids if (each := self._archive.bundles.get(id)) and each.size <= FAR_SMALL_BYTES}
         contents = await self._ctx.bundles.port.contents(list(bundles.values()))
         return [Blob(id, bundle.name, contents[bundle]) for id, bundle in bundles.items() if bundle in contents]
 
@@ -194,9 +195,18 @@ class Repair(Keeper[Span, Version]):
         return Priority.ENTRIES if is_elsewhere or is_extra else Priority.LAST_COPY
 
     def _unable(self, key: Span) -> set[int]:
-        """On a full core every copy takes long, and more of them would not help."""
-        new = {} if self._ctx.health.is_crowded else self._new_since.get(key, {})
-        return super()._unable(key) | {peer for peer, since in new.items() if now() - since > self._patience_s(key)}
+        return super()._unable(key) | self._late(key)
+
+    def _late(self, span: Span) -> set[int]:
+        """On a full core every copy takes long, and many more would not help. So there one may be, by its pace."""
+        if not (new := self._new_since.get(span)):
+            return set()
+        paces, late = self._paces.get(span, {}), list[int]()
+        for peer, since in new.items():
+            beside = [pace for each, pace in paces.items() if new.get(each, math.inf) < since + SLOW_JOB_S]
+            if now() - since > SLOW_JOB_S and sum(beside) * (SEND_S if len(beside) > 1 else ALONE_S) < 1:
+                late.append(peer)
+        return set(sorted(filter(paces.get, late), key=new.__getitem__)[:1] if self._ctx.health.is_crowded else late)
 
     def _others(self, key: Span) -> list[int]:
         """A newcomer's link is full of its own share. So a leaver with bundles also tries those who would stand in."""
@@ -208,11 +218,9 @@ class Repair(Keeper[Span, Version]):
         lack_a_machine, union = ctx.members.placement.lack_a_machine, list(dict.fromkeys([*others, *settled]))
         return others if any(map(lack_a_machine, itertools.combinations(union, self._register.copies))) else union
 
-    def _patience_s(self, span: Span) -> float:
-        """Stand-ins for one that is fetching bundles at a fair pace would only take the link from it."""
-        bundles, segment = self._archive.bundles, self._archive.segments.get(span)
-        size_bytes = sum(each.size for id, each in bundles.items() if segment and id in segment.entries)
-        return SLOW_JOB_S + size_bytes / max(FAIR_SHARE * self._uplink.bytes_per_s, LEAST_BYTES_PER_S)
+    async def _ask_the_pace(self, span: Span, peer: int) -> None:
+        pace = await self._ctx.rpc.call(peer, AskPace(span), ASK_S, tries=3)
+        self._paces.setdefault(span, {})[peer] = pace or 0.0
 
     async def _look(self) -> None:
         await super()._look()
@@ -222,7 +230,13 @@ class Repair(Keeper[Span, Version]):
         for span, peer in sorted(self._offering):
             segment = self._archive.segments.get(span)
             if segment and segment.pinned_bytes and not self._confirmation(span, peer):
-                self._new_since.setdefault(span, {})[peer] = before.get(span, {}).get(peer, now())
+                since = self._new_since.setdefault(span, {})[peer] = before.get(span, {}).get(peer, now())
+                if segment.pinned_bytes > BATCH_BYTES and now() - since > SLOW_JOB_S / 2:
+                    self._ctx.spawn(self._ask_the_pace(span, peer))
+        self._paces = {
+            span: {peer: pace for peer, pace in self._paces.get(span, {}).items() if peer in new}
+            for span, new in self._new_since.items()
+        }
         if self._register.copies == 1 and self._archive.ranking:
             await self._offer_best(self._archive.ranking[-1][:2])
 

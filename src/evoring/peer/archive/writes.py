@@ -2,7 +2,7 @@
 
 An entry has its copies once the first of its segment's holders that answer have synced it. A fallback replica for
 a dead or slow peer is a full replica. The owner normally coordinates, but any peer may, so one bad link blocks nothing.
-On the beat the finder does, which saves two messages.
+On the beat the finder does, which saves two messages. So it does if the owner declines, for its link's sake.
 If that leaves all copies in one zone, rack or machine, a peer outside is asked too. Another zone is waited for until a
 peer there has synced the entry, or all who were asked have refused it or are down (P9).
 A submit waits likewise for another machine, and is not archived without one.
@@ -50,6 +50,7 @@ SPARE_HOLDERS = 12
 HEDGE_S = 0.5
 COMMIT_DELAY_S = 0.3  # long enough to share the sync of the holder's next batch of results
 HEDGE_BYTES_PER_S = 5e6
+QUICKER = 3  # times, since a finder then sends to every holder
 PROMOTE_S = 3.0
 BUNDLE_ANSWER_S = 0.4
 
@@ -88,6 +89,7 @@ class Coordinate(Request[Kept], frozen=True):
     submitted: bool
     commit_delay_s: float
     others: Sequence[Record] = ()  # small, lower leaders of the same segment. A holder keeps all or none
+    narrow_bytes_per_s: float | None = None  # of the finder's link, if that has lately been backed up
 
 
 class Promote(Request[list[bytes]], frozen=True):
@@ -105,7 +107,7 @@ class Writer:
         self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
         self.on_archived: Callable[[list[Label], Sequence[int]], Sequence[asyncio.Future[Any]]] = lambda *_: ()
         self.is_on_the_beat: Callable[[], bool] = bool  # see `beat`
-        self.link = Link(ctx)
+        self.link = Link(ctx, transfer.uplink)
         self.kept_too_late: set[tuple[bytes, int]] = set()  # ids and checksums, refused since this peer leaves
         self._ctx = ctx
         self._archive = archive
@@ -113,6 +115,7 @@ class Writer:
         self._register = register
         self._patience_s = 0.0  # for holders whose disks are slower than this peer's
         self._transfer = transfer
+        self.uplink = transfer.uplink
         self.crossing = transfer.uplink.crossing
         self._lent: list[Keep | Coordinate] = []  # calls under way, whose receivers pull the record
         self._pulling: dict[bytes, asyncio.Task[Record | None]] = {}  # by ref
@@ -144,7 +147,8 @@ class Writer:
         """The peers that have synced the record, if they are enough. A submitted one is archived too, unless short."""
         on_the_beat = not submitted and self.is_on_the_beat()
         is_awaited = submitted or others_wait or on_the_beat or self._register.run_state.stop_reason
-        request = Coordinate(record, submitted, 0.0 if is_awaited else COMMIT_DELAY_S, others)
+        narrow_bytes_per_s = self.uplink.bytes_per_s if self.uplink.is_narrow else None
+        request = Coordinate(record, submitted, 0.0 if is_awaited else COMMIT_DELAY_S, others, narrow_bytes_per_s)
 
         async def through(peer: int) -> Kept | None:
             kept = await self._call(peer, request)
@@ -226,7 +230,7 @@ class Writer:
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
         """A large record goes without its body, which the receiver pulls within its credit."""
         rpc, record, timeout_s = self._ctx.rpc, request.record, self._timeout_s(request.record)
-        if len(record.body) <= self._transfer.uplink.unasked_bytes(peer) or peer == self._ctx.me:
+        if len(record.body) <= self.uplink.unasked_bytes(peer) or peer == self._ctx.me:
             tries = math.ceil(timeout_s / (2 * BUNDLE_ANSWER_S)) if record.bundle else 1
             return rpc.call(peer, request, timeout_s / tries, tries)
         self._lent.append(request)
@@ -258,6 +262,8 @@ class Writer:
 
     async def _coordinate(self, request: Coordinate, sender: int) -> Kept:
         if not self._ctx.config.members:  # damage has taken the config, and it has not been fetched again
+            return Kept([])
+        if sender != self._ctx.me and not self._has_room_to_forward(request):
             return Kept([])
         if (record := await self._whole(request.record, sender)) is None:
             return Kept([])
@@ -302,6 +308,13 @@ class Writer:
         if request.submitted and not self._ctx.members.placement.lack_a_machine(holders):
             await self.raise_retention([label_of(record, self._ctx.sign)], holders, Retention.ARCHIVED, HEDGE_S)
         return Kept(sorted(holders), disk_s=disk_s, refusing=refusing)
+
+    def _has_room_to_forward(self, request: Coordinate) -> bool:
+        """A finder whose link is no better would only send more in all."""
+        if (request.narrow_bytes_per_s or math.inf) < QUICKER * self.uplink.bytes_per_s:
+            return not self.uplink.is_filled_by_last_copies
+        size_bytes = sum(len(each.body) for each in (request.record, *request.others))
+        return self.uplink.admits_for_others((self._register.copies - 1) * size_bytes)
 
     async def _widen(
         self,
@@ -366,7 +379,7 @@ class Writer:
 
     def _slack_s(self, request: Coordinate) -> float:
         """A hedge makes a spare copy, which a peer that is only as slow as all the others does not call for."""
-        link_s = self._transfer.uplink.delay_s(len(request.record.body), _priority_of(request))
+        link_s = self.uplink.delay_s(len(request.record.body), _priority_of(request))
         return link_s + 4 * (self._ctx.health.slack_s + 2 * self._ctx.health.loss_s)
 
 

@@ -6,7 +6,7 @@ synced and listed. So a confirmed copy has its bytes, and the collector (`stock.
 All who want one bundle share one fetch, at the best of their priorities. It lasts as long as bytes arrive and somebody
 waits for it, whatever the size. It tries the peers that the callers suggest, and then asks the ring who has it.
 Its turn ends with its last byte, so a slow sync holds up no other fetch, and goes on if the source dies.
-Nobody waits for this disk beyond a deadline (`deadlines.py`).
+Only repair waits for this disk beyond a deadline (`deadlines.py`), since what has arrived may be a last copy.
 """
 
 import asyncio
@@ -40,6 +40,7 @@ COURIER_S = 30.0
 SILENT_S = 15.0  # for which a peer that is believed down, and has left a fetch unanswered, is not asked again
 FETCHES = 6  # at once, not counting less urgent ones
 SMALL_BYTES = 128_000  # up to here a fetch costs more than its bytes do, so repair takes many in one batch
+FAR_SMALL_BYTES = 2_000_000  # likewise from a far site, since a fetch takes about ten round trips
 RESERVE_BYTES = 16_000_000  # left to the database, which must commit before any bundle can go
 
 
@@ -63,6 +64,7 @@ class _Want:
     got: asyncio.Future[Got]
     arrived: asyncio.Future[None]
     asked_at: float = 0.0
+    arrived_bytes: int = 0
     synced_by: float = math.inf
     sources: list[int] = field(default_factory=list)
     doubted: set[int] = field(default_factory=set)  # sources that were believed down when they were named
@@ -132,14 +134,25 @@ class Fetcher:
             raise
 
     async def keep(self, contents: Mapping[Bundle, bytes]) -> bool:
-        """Small ones that have come in a batch. False if the disk fails."""
-        size_bytes = sum(max(len(each), SMALL_BYTES) for each in contents.values())
-        try:
-            await self.deadlines.wait(object(), lambda: self.port.keep(contents), size_bytes, is_sync=True)
-        except DiskError as error:
-            self._note(error)
+        """Small ones that have come in a batch. False if the disk fails. If it hangs, this says so and waits on."""
+        size_bytes, key = sum(max(len(each), SMALL_BYTES) for each in contents.values()), object()
+        while True:
+            try:
+                await self.deadlines.wait(key, lambda: self.port.keep(contents), size_bytes, is_sync=True)
+            except DiskError as error:
+                self._note(error)
+                if not isinstance(error, DiskHangs):
+                    return False
+            else:
+                return True
+
+    async def outlasts_a_hang(self, bundle: Bundle) -> bool:
+        """Whether it had arrived, and its overdue sync has now succeeded. The caller is to hold it."""
+        if not (want := self._wants.get(bundle.name)) or not want.arrived.done():
             return False
-        return True
+        while not (await asyncio.wait([want.got], timeout=RENEW_S))[0]:
+            self._note(DiskHangs())
+        return self.has(bundle.name)
 
     async def verify(self, bundle: Bundle) -> bool:
         """Whether it has just been read whole. Behind a fetch, the read would pass for one that hangs."""
@@ -160,6 +173,10 @@ class Fetcher:
         with contextlib.suppress(DiskHangs):
             return await self.deadlines.wait((bundle, offset, size), lambda: self.port.read(bundle, offset, size), size)
         return b""
+
+    def arrived_bytes(self, bundle: Bundle) -> int:
+        want = self._wants.get(bundle.name)
+        return bundle.size if self.has(bundle.name) else min(want.arrived_bytes, bundle.size) if want else 0
 
     def is_late(self, bundle: Bundle) -> bool:
         """Whether its fetch has stood still for a while, or those that it waits for."""
@@ -261,14 +278,16 @@ class Fetcher:
         return source not in want.doubted or now() - self._silent_at.get(source, -math.inf) < SILENT_S
 
     def _begin(self, wants: Iterable[_Want]) -> None:
-        """Those that only wait for a busy lender leave this link idle, so one for another lender may pass them."""
+        """Those that only wait for a busy lender leave this link idle, so one with another source may pass them."""
         running, begun = defaultdict[Priority, float](float), [each for each in self._coming if each.has_begun]
         for each in begun:
             running[each.priority] += share_of_a_turn(each.bundle.size)
         is_idle, asked = sum(each.is_waiting for each in begun) > len(begun) / 2, {each.lender for each in begun}
         for want in sorted(wants, key=lambda want: want.priority):
             is_first_of_its_kind = want.priority not in running
-            as_urgent = (turns for priority, turns in running.items() if priority <= want.priority)
+            as_urgent = [turns for priority, turns in running.items() if priority <= want.priority]
+            if is_idle and not want.has_begun and sum(as_urgent) < 2 * FETCHES:
+                want.sources.sort(key=asked.__contains__)
             most = FETCHES * (2 if is_idle and want.lender not in asked else 1)
             if not want.has_begun and (is_first_of_its_kind or sum(as_urgent) < most):
                 want.has_begun, want.moved_at = True, now()
@@ -330,6 +349,7 @@ class Fetcher:
         def progress(more_bytes: int) -> None:
             nonlocal arrived_bytes, moved_at
             arrived_bytes, moved_at = arrived_bytes + more_bytes, now()
+            want.arrived_bytes += more_bytes
             want.moved_at = self._moved_at = moved_at
 
         def ask() -> asyncio.Future[Turn | None]:

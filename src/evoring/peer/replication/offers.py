@@ -76,7 +76,7 @@ class Offers:
             answer = await rpc.call(peer, offer, ASK_S + on_the_link_s, health.tries(TRIES))
         while answer and answer.job:
             on_news(answer.stored)
-            await asyncio.sleep(health.slack_s)
+            await asyncio.sleep(0 if health.long_way_s(peer) and not health.is_crowded else health.slack_s)
             answer = await rpc.call(peer, AskAfter(answer.job), ASK_S, health.tries(TRIES))
         return answer.stored if answer else None
 

@@ -14,7 +14,9 @@ which is the start of the wait plus a step for each rank, so nothing starves. Fe
 only when it is whole. Further copies and leaders have none while a late first copy (P2) keeps the link nearly full by
 itself, or crosses to another zone as they would (P9).
 
-A new result or change that the link carries in a moment is sent unasked, which saves a round trip.
+A new result or change that the link carries in a moment is sent unasked, which saves a round trip. That has no turn,
+so it ends while last copies fill the link. A peer gets the leaders that it owns at the whole ring's pace, to forward
+them and as migrants. Such work *for others* may have only a share of its link, and none while that is *busy*.
 """
 
 import asyncio
@@ -31,6 +33,7 @@ from evoring.peer.replication.priority import Priority
 from evoring.peer.waiting import now, resolve
 
 BATCH_BYTES, LEAST_BATCH_BYTES = 1_000_000, 32_000
+LONG_WAY_BATCH_BYTES = 4 * BATCH_BYTES  # only one is under way in each round trip
 UNASKED_BYTES, UNASKED_S = 500_000, 0.1
 YIELDING_SHARE = 16
 TOKEN_BYTES = LEAST_BATCH_BYTES // YIELDING_SHARE
@@ -44,6 +47,9 @@ HALF_LIFE_BYTES = 2_000_000  # of batches, which a quick link carries in far les
 LEAST_TURNS = 3  # so that a borrower whose own link or disk is slow leaves the link in use
 MOST_TURNS = 8
 FULL_SHARE = 0.75  # of the highest speed since a first copy became late
+OTHERS_SHARE = 0.5  # of the link
+OTHERS_BURST_S, NARROW_BURST_S = 3.0, 0.3  # of the whole link; the latter if that has lately been backed up
+NARROW_FOR_S = 60.0
 
 FIRST_COPIES = Priority.LATE_FIRST_COPY, Priority.FIRST_COPY
 URGENT = Priority.LAST_COPY, *FIRST_COPIES
@@ -93,6 +99,7 @@ class Scheduler:
         self._paths: dict[int, _Path] = ctx.members.by_peer()
         self._last_full = _Path()  # it stands for the paths that have not been measured lately
         self._carried: tuple[float, float] = FIRST_GUESS
+        self._others_carried_at = -math.inf  # when their share will have carried all that was admitted
         self._carried_at = self._full_bytes_per_s = 0.0
         ctx.rpc.serve(Borrow, self._on_borrow)
         ctx.rpc.serve(Return, self._on_return)
@@ -114,7 +121,29 @@ class Scheduler:
         lately = (priority for priority, time in self._ended_at.items() if now() - time < STEP_S)
         return {self.islands_need(), *lately, *(flow.priority for flow in self._flows())}
 
+    @property
+    def is_filled_by_last_copies(self) -> bool:
+        return now() < self._last_full.full_until and Priority.LAST_COPY in self._wanted()
+
+    @property
+    def is_busy(self) -> bool:
+        return self.is_filled_by_last_copies or self._ctx.health.is_backed_up
+
+    @property
+    def is_narrow(self) -> bool:
+        return now() - self._ctx.health.backed_up_at < NARROW_FOR_S
+
+    def admits_for_others(self, size_bytes: int) -> bool:
+        """A leaky bucket. Nothing counts for longer than a burst, since the speed may have been misjudged."""
+        carried_at = max(self._others_carried_at, now())
+        if self.is_busy or OTHERS_SHARE * (carried_at - now()) > (NARROW_BURST_S if self.is_narrow else OTHERS_BURST_S):
+            return False
+        self._others_carried_at = carried_at + min(size_bytes / self.bytes_per_s, OTHERS_BURST_S) / OTHERS_SHARE
+        return True
+
     def unasked_bytes(self, receiver: int) -> float:
+        if self.is_filled_by_last_copies:
+            return DATAGRAM_PAYLOAD_BYTES / 2
         if self._ctx.is_remote(receiver):  # that link may have narrowed just now
             return DATAGRAM_PAYLOAD_BYTES / 2 if self.crossing.is_doubtful else LEAST_BATCH_BYTES
         return min(max(UNASKED_S * self.bytes_per_s, LEAST_BATCH_BYTES), UNASKED_BYTES)
@@ -185,6 +214,8 @@ class Scheduler:
 
     def note_batch(self, receiver: int, size_bytes: int, took_s: float, priority: Priority) -> None:
         """Takes the time from sending a batch until its receiver reported it. A small batch says little of the link."""
+        if not self._ctx.members.is_sibling(receiver):
+            self._ctx.health.note_payload(receiver, took_s)
         is_telling = self._ctx.is_remote(receiver) or not self.crossing.is_congested  # of the narrowest link
         if priority in OF_ISLANDS and is_telling and not self._ctx.members.is_sibling(receiver):
             self._measure(size_bytes, took_s, HALF_LIFE_BYTES)
@@ -193,8 +224,10 @@ class Scheduler:
         if took_s > FULL_S:
             path.full_until, self._last_full = now() + MEMORY_S, path
         if 2 * size_bytes >= path.batch_bytes:
-            factor = STEP_S / min(max(took_s, STEP_S / 2), 2 * STEP_S)
-            path.batch_bytes = min(max(int(factor * size_bytes), LEAST_BATCH_BYTES), BATCH_BYTES)
+            way_s = self._ctx.health.long_way_s(receiver)  # which no smaller batch would shorten
+            factor = STEP_S / min(max(took_s - way_s, STEP_S / 2), 2 * STEP_S)
+            most_bytes = LONG_WAY_BATCH_BYTES if way_s else BATCH_BYTES
+            path.batch_bytes = min(max(int(factor * size_bytes), LEAST_BATCH_BYTES), most_bytes)
 
     def serves(self, peer: int) -> bool:
         """Whether it is fetching from here, or waits for its turn. Another peer in its place would be no quicker."""

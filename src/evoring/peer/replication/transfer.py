@@ -24,15 +24,16 @@ from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 from evoring.peer.replication.priority import Priority
-from evoring.peer.replication.scheduler import BATCH_BYTES, TOKEN_BYTES, Scheduler
+from evoring.peer.replication.scheduler import BATCH_BYTES, LONG_WAY_BATCH_BYTES, TOKEN_BYTES, Scheduler
 from evoring.peer.replication.slots import Slots
-from evoring.peer.rpc.calls import ANYONE, Message, Request, transfer_timeout_s
+from evoring.peer.rpc.calls import ANYONE, Message, Request, raw, transfer_timeout_s
 from evoring.peer.waiting import now, resolve
 
 SLOTS_IN = 8
 SLOTS_OUT = 8
 READS_AT_ONCE = 4  # for each kind of set, so that a disk that hangs holds up no other kind
 FIRST_NAMES = 4  # more are asked for as they prove to fit, so that other senders can take the rest
+NAMES_FROM_AFAR = 160  # at least, where each further round trip costs more than that sharing gains
 MOST_NAMES = 2048
 PULL_S = transfer_timeout_s(BATCH_BYTES)
 PATIENT_PULL_S = 4 * PULL_S
@@ -138,7 +139,11 @@ class Transfer:
         A patient pull is for a sender whose delay can only be the link's, where giving up would just add traffic.
         """
         cursor = iter(names)
-        asked = list(itertools.islice(cursor, FIRST_NAMES))
+
+        def at_least(count: int) -> int:
+            return max(count, NAMES_FROM_AFAR) if is_patient and self._ctx.health.long_way_s(sender) else count
+
+        asked = list(itertools.islice(cursor, at_least(FIRST_NAMES)))
         chunks: list[Blob] = []  # of the first blob that is asked for
         while asked:
             chunks = chunks or self._broken_off.pop((set, asked[0]), ([], 0.0))[0]
@@ -155,7 +160,7 @@ class Transfer:
             if not await keep(list(map(_joined, parts))):
                 break
             count = min((1 if batch.is_cut else 4) * max(len(parts), 1) + 1, MOST_NAMES)
-            asked += itertools.islice(cursor, max(0, count - len(asked)))
+            asked += itertools.islice(cursor, max(0, at_least(count) - len(asked)))
         else:
             return True
         if chunks:
@@ -164,7 +169,8 @@ class Transfer:
 
     async def _ask(self, sender: int, set: SetName, names: list[bytes], offset: int, is_patient: bool) -> Batch | None:
         async with (self._in_across[set[0]] if self._ctx.is_remote(sender) else self._in).slot(sender):
-            pull = Pull(next(self._numbers), set, names, offset, BATCH_BYTES, is_patient=is_patient)
+            room_bytes = LONG_WAY_BATCH_BYTES if is_patient else BATCH_BYTES
+            pull = Pull(next(self._numbers), set, names, offset, room_bytes, is_patient=is_patient)
             batch = await self._repeat_until_answered(sender, pull)
         if batch is None or _size_of(batch) > SMALL_BATCH_BYTES:
             self._ctx.rpc.call(sender, Received(pull.number), 2 * REPEAT_S, REPORT_TRIES)
@@ -232,6 +238,8 @@ class Transfer:
         if is_large or not has_turn:
             del batch, reply
             await asyncio.sleep(LONGEST_REPEAT_S)  # a repeat of the pull may still be on its way
+        elif (queue_s := self._ctx.health.queue_s) and len(raw(batch)) > DATAGRAM_PAYLOAD_BYTES:
+            await asyncio.sleep(queue_s)  # it waits in the link's queue, which each repeat's answer would lengthen
         del self._serving[pull.number]
 
     async def _read(self, source: _Source, pull: Pull, wanted: Wanted, priority: Priority) -> Batch:

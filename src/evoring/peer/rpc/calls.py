@@ -352,11 +352,13 @@ class Rpc:
             call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
             is_mine = self._first_call < envelope.call <= self._last_call and len(payload) <= DATAGRAM_PAYLOAD_BYTES
             if is_mine and row and (call is None or call.address == row.address):
+                took_s, is_large = now() - envelope.sent_ms / 1000, _is_large(envelope.call)
+                if not is_large:
+                    self._health.note_datagram(row.peer, took_s)
                 if row.is_slow:
                     self._health.note_slow_answer(row.peer)
                 else:
-                    has_queued = _is_large(envelope.call) and not self._members.is_sibling(row.peer)
-                    self._health.note_answer(row.peer, now() - envelope.sent_ms / 1000, has_queued)
+                    self._health.note_answer(row.peer, took_s, is_large and not self._members.is_sibling(row.peer))
             if call is not None and envelope.body == _REFUSAL:
                 self._note_refusal(envelope.call)
             elif call is not None:

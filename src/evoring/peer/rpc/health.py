@@ -10,6 +10,7 @@ Load varies and needs a margin, but the way to a far site does not. So polls and
 
 A large request waits in the link's *queue*, which datagrams pass. If it were sent again meanwhile, the queue would only
 grow, until every such call failed. So the timeouts of those calls follow the last round trip of such a request.
+The link is *backed up* while large payloads to most receivers are late, which one narrow receiver does not cause.
 
 Poor links to half of the others raise the slack too. The rest may be a majority, so a read of the best does not pause
 for longer than the quickest answers call for, unless this peer is crowded.
@@ -35,6 +36,7 @@ LAGS_KEPT = 8
 LONGEST_LAG_S = 0.12  # that counts in their mean, so that one pause is no load
 POOR_LINK_S = 0.25
 MUTE_S = 6.0
+BACKED_UP_S = 0.5  # beyond the shortest round trip
 FULL_QUEUE_S = 3.0
 MAX_QUEUE_S = 5.0
 QUEUE_LASTS_S = 60.0  # a full link may bring no answer for half as long
@@ -58,9 +60,12 @@ class Health:
         self._timeouts: dict[int, int] = {}  # by peer, since its last answer
         self._answered_at: dict[int, float] = {}
         self._last_two_s: dict[int, tuple[float, float]] = {}  # round trips, by peer
+        self._datagrams_s: dict[int, tuple[float, ...]] = {}  # the last round trips of small calls, by peer
         self._least_s: dict[int, float] = {}  # the shortest round trip to each peer, which no load lengthens
         self._queued_s = 0.0  # the last round trip of a large request
         self._queued_at = -math.inf
+        self.backed_up_at = -math.inf
+        self._payloads: dict[int, tuple[float, float]] = {}  # by peer, oldest first: when one arrived, and how late
         # When a datagram last took long enough for the whole slack, and as long as a request does on a full link.
         self._delayed_at = self._long_delayed_at = -math.inf
         self._loss = 0.0
@@ -119,6 +124,15 @@ class Health:
         last_two_s = self._last_two_s.get(peer)
         return max(0.0, min(*last_two_s, MAX_DISTANCE_S)) if last_two_s else self.farthest_s
 
+    def least_s(self, peer: int) -> float:
+        """The shortest round trip to it, up to that of a poor link. It is 0 until it has answered."""
+        return self._least_s.get(peer, 0.0)
+
+    def long_way_s(self, peer: int) -> float:
+        """The round trip of even the smallest call just now, if that is a poor link's, and else 0."""
+        way_s = min(self._datagrams_s.get(peer, [0.0]))
+        return way_s if way_s > POOR_LINK_S else 0.0
+
     def slack_for(self, *peers: int) -> float:
         """The slack of a wait for answers from these peers."""
         return max(self.slack_s, SLACK_PER_DISTANCE * max(map(self.distance_s, peers), default=0.0))
@@ -163,6 +177,13 @@ class Health:
         return self.queue_s > FULL_QUEUE_S
 
     @property
+    def is_backed_up(self) -> bool:
+        """On a full core everything is somewhat late."""
+        since, limit_s = now() - SAMPLE_LASTS_S, FULL_QUEUE_S if self.is_crowded else BACKED_UP_S
+        are_late = [late_s > limit_s for when, late_s in self._payloads.values() if when > since]
+        return sum(are_late) > max(1, len(are_late) / 2)
+
+    @property
     def has_a_bad_network(self) -> bool:
         """Packets are both lost and late. Timeouts alone do not show that, since a full link causes them too."""
         is_lossy = max(self._loss, *self._earlier_losses) > TOLERATED_LOSS
@@ -203,6 +224,10 @@ class Health:
 
     def forget(self, peer: int) -> None:
         """It is down or no member, so its timeouts were no losses."""
+        self._forget_its_answers(peer)
+        self._datagrams_s.pop(peer, None)
+
+    def _forget_its_answers(self, peer: int) -> None:
         for table in (self._timeouts, self._answered_at, self._round_trips, self._last_two_s, self._least_s):
             table.pop(peer, None)
 
@@ -213,8 +238,21 @@ class Health:
 
     def note_slow_answer(self, peer: int) -> None:
         """That of a peer which is known to be slow says nothing of the network or the load."""
-        self.forget(peer)
+        self._forget_its_answers(peer)
         self._answered_at[peer] = now()
+
+    def note_datagram(self, peer: int, took_s: float) -> None:
+        """The round trip of a small call, also to a slow peer."""
+        self._datagrams_s[peer] = *self._datagrams_s.get(peer, ())[-2:], took_s
+
+    def note_payload(self, peer: int, took_s: float) -> None:
+        """A large one, from when it was sent until its receiver's word came back."""
+        self._payloads.pop(peer, None)
+        self._payloads[peer] = now(), took_s - self.least_s(peer)
+        if len(self._payloads) > SAMPLED_PEERS:
+            del self._payloads[next(iter(self._payloads))]
+        if took_s > BACKED_UP_S and self.is_backed_up:
+            self.backed_up_at = now()
 
     def note_answer(self, peer: int, took_s: float, is_large: bool = False) -> None:
         """Timeouts count as losses only now that the peer has shown itself to be alive."""
@@ -225,6 +263,7 @@ class Health:
         self._least_s[peer] = min(self._least_s.get(peer, POOR_LINK_S), max(0.0, took_s))
         if is_large:
             self._queued_s, self._queued_at = took_s, time
+            self.note_payload(peer, took_s)
         elif SLACK_PER_DELAY * took_s > MAX_SLACK_S:
             self._delayed_at = time
             self._long_delayed_at = time if took_s > FULL_QUEUE_S else self._long_delayed_at

@@ -57,6 +57,7 @@ class Breeder:
         self.affordable: Callable[[], float] = lambda: math.inf  # how many more children may be bred, for their cost
         self.affords_a_submit: Callable[[], bool] = lambda: True
         self.awaits_orphans: Callable[[], bool] = lambda: False
+        self.at_first: Callable[[int], int] = int  # of so many, how many may be under way before any result
         self.slots = evaluator.slots
         self.submits = SubmitQueue(evaluator, state)
         self.takes_results = True  # those that it does not take stay in the spool, for the next process
@@ -323,6 +324,8 @@ class Breeder:
         ahead = self.calls.ahead() if self.calls.most and state.islands.records else 0
         if not state.made:  # nothing shows yet how large the results are
             copyable = min(copyable, max(self.slots, 1 + AHEAD_JOBS, ahead) + held)
+            if (most := self.at_first(self.slots)) < self.slots:
+                copyable = min(copyable, most + held)
         if under_way > copyable + self.slots and len(self._evaluating) > self.slots:
             self._withdraw_children(at_once=False)
         room = min((ahead or pace.ahead()) + held, allowance, failures.room, copyable)

@@ -4,6 +4,7 @@ A result above the floor waits in the outbox, which is island state, until it ha
 its open island. That reaches one peer in hundreds, so each also asks random peers for a leader better than its own.
 A peer of a sheltered group does neither: it draws from the open islands of its group.
 With a front or niches, a draw brings random elites instead. While nothing is feasible, it brings the least violation.
+An owner must copy its migrants with its islands, so it takes in only as many as its link has room for (P2).
 
 The finish waits for the outbox, so a peer that finds leaders faster than it delivers them slows down (P5). So does
 one whose deliveries stall, unless too few disks work. A side without a majority never does (P7).
@@ -22,6 +23,7 @@ from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore, label_of
 from evoring.peer.archive.writes import Kept, Writer
 from evoring.peer.context import Context
+from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.replication.crossing import LARGE_BYTES
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.search.better import BetterResults
@@ -91,7 +93,7 @@ class Migration:
         self._delivered_at: deque[float] = deque()  # for the last BACKLOG_S
         self._backlog: float = LEAST_BACKLOG  # that is allowed
         self._drawing = False
-        writer.listeners.append(lambda record: None if self._group else self.take_in(record, is_listed=True))
+        writer.listeners.append(self._on_owned)
         ctx.rpc.serve(Draw, self._on_draw)
 
     @property
@@ -240,6 +242,12 @@ class Migration:
     def _group(self) -> range | None:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
+    def _on_owned(self, record: Record) -> None:
+        """A migrant's bundle is not copied."""
+        uplink = self._writer.uplink
+        if not self._group and (record.bundle or uplink.admits_for_others(ISLAND_COPIES * len(record.body))):
+            self.take_in(record, is_listed=True)
+
     def take_in(self, record: Record, is_listed: bool = False, is_local: bool = False) -> None:
         """On a congested link to the other zones, a migrant would hold up the copy of this peer's own results (P9)."""
         if self._writer.crossing.is_congested and not record.bundle:
@@ -279,8 +287,8 @@ class Migration:
 
     async def _on_draw(self, request: Draw, sender: int) -> list[Record]:
         islands = self._state.islands
-        if self._writer.crossing.is_congested and self._ctx.is_remote(sender):
-            return []  # a reply needs no credit, and would hold up the copies (P9)
+        if self._writer.uplink.is_busy or (self._writer.crossing.is_congested and self._ctx.is_remote(sender)):
+            return []  # a reply needs no credit, and would hold up the copies (P1, P2, P9)
         if isinstance(islands, PooledIslands) and (elites := islands.elites()):
             return _that_fit(self._ctx.rng.sample(elites, min(request.count, len(elites))))
         has_nothing_feasible = -math.inf < islands.violating_merit and not self._archive.top(1)

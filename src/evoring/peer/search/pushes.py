@@ -18,7 +18,8 @@ from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import Trend
 from evoring.peer.island_replication.replicator import Replicator
-from evoring.peer.replication.crossing import LARGE_BYTES, Crossing
+from evoring.peer.replication.crossing import LARGE_BYTES
+from evoring.peer.replication.scheduler import Scheduler
 from evoring.peer.rpc.calls import Request
 from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.search.islands import Islands
@@ -50,12 +51,12 @@ class Pushes:
         register: Register,
         lookup: Lookup,
         replicator: Replicator,
-        crossing: Crossing,
+        uplink: Scheduler,
         elapsed_s: Callable[[], float],
         evaluation_s: Callable[[], float],
     ) -> None:
         self._ctx, self._scatter, self._islands, self._register = ctx, scatter, islands, register
-        self._lookup, self._replicator, self._crossing = lookup, replicator, crossing
+        self._lookup, self._replicator, self._uplink = lookup, replicator, uplink
         self._elapsed_s, self._evaluation_s = elapsed_s, evaluation_s
         self._credit, self._counted_at = 1.0, now()
         self._is_waiting = False
@@ -113,8 +114,8 @@ class Pushes:
     def _has_room_for(self, peer: int) -> bool:
         ctx = self._ctx
         is_slow = ctx.health.has_poor_link(peer) or not ctx.members.is_prompt(peer)
-        is_a_risk = self._crossing.is_doubtful or self._size_bytes >= LARGE_BYTES  # the link may just have slowed
-        return not (is_slow or (is_a_risk and ctx.is_remote(peer)))
+        is_a_risk = self._uplink.crossing.is_doubtful or self._size_bytes >= LARGE_BYTES  # it may just have slowed
+        return not (is_slow or self._uplink.is_busy or (is_a_risk and ctx.is_remote(peer)))
 
     @property
     def _size_bytes(self) -> int:

@@ -5,12 +5,10 @@ from msgspec.structs import replace
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.proving.faults import BadNetwork
 from evoring.proving.workload import Shape
-from tests.known_issues.verdict import demand, known
 from tests.peer.fixtures.shared_link import noting_ages
 from tests.peer.watched import calm, watch
 
 
-@known("a batch that takes over a second makes the next one smaller, even if its size was not the cause")
 def test_the_other_zones_catch_up_though_a_round_trip_takes_over_a_second():
     shape = Shape(cost_s=0.8, fill_cost_s=0.8, weights_bytes=25_000, enter_share=1, trend=50, rediscover_share=0)
     islands = IslandSettings(count=2, population=200, founders=8)
@@ -20,4 +18,4 @@ def test_the_other_zones_catch_up_though_a_round_trip_takes_over_a_second():
     ring = replace(scenario.ring, sites=3, zones=True, evaluators=((1, 64), (5, 1)))
     run = watch(replace(scenario, ring=ring), noting_ages(ages := [], 5, 50), must_pass=False)
     assert not run.errors and max(ages[:5]) < 3
-    demand(max(ages) < 15, ages)
+    assert max(ages) < 15, ages

@@ -1,4 +1,4 @@
-"""A download waits behind the repair from one busy lender, although another peer has its weights."""
+"""A download does not wait behind the repair from one busy lender, if another peer has its weights."""
 
 import asyncio
 
@@ -7,12 +7,10 @@ from evoring.peer.replication.lending import Turn
 from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.scheduler import Scheduler
 from evoring.proving.sim.files import File
-from tests.known_issues.verdict import demand, known
 from tests.peer.fixtures.bundles import heavy, rest
 from tests.peer.fixtures.configure import follow
 
 
-@known("a fetch passes those that wait only if its first source is another lender")
 def test_a_fetch_turns_to_its_second_source_if_many_wait_for_the_first(monkeypatch):
     *queued, wanted = (Bundle(number.to_bytes(16), 5_000_000, is_folder=True) for number in range(1, 22))
     on_borrow = Scheduler._on_borrow
@@ -38,4 +36,4 @@ def test_a_fetch_turns_to_its_second_source_if_many_wait_for_the_first(monkeypat
             return ctx.bundles.has(wanted.name)
 
     monkeypatch.setattr(Scheduler, "_on_borrow", keep_waiting)
-    demand(follow(heavy(3, duration_s=30), script)[1], "the weights have not come within 4 s")
+    assert follow(heavy(3, duration_s=30), script)[1], "the weights have not come within 4 s"
