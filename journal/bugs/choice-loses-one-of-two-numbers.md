@@ -12,4 +12,4 @@
 
 **Cost.** One more look-up for each whole number that a choice decodes.
 
-**What is left.** Options that are dicts or lists, and differ only in such a number's type, still share an id.
+**What is left.** Options that are dicts or lists, and differ only in such a number's type, still share an id (`tests/known_issues/test_unconfirmed_scores.py`).

@@ -12,4 +12,4 @@
 
 **Cost.** Two evaluations of the reference for each such fluke.
 
-**What is left.** A record whose repeats all fail is still listed. Dropping it would lose true results that are near the timeout or the limit of memory, and every record of a problem that deletes its parents' files.
+**What is left.** A record whose repeats all fail is still listed (`tests/known_issues/test_unconfirmed_scores.py`). Dropping it would lose true results that are near the timeout or the limit of memory, and every record of a problem that deletes its parents' files.
