@@ -5,7 +5,7 @@
 | Host | What happened | Fix |
 |---|---|---|
 | A home with a script `select.py` | It was imported, and so run | Python starts with `-I` |
-| Behind a jump host | sshd dropped some of 28 handshakes | Those are tried again, eight at a time. All first tries still go at once, or dead hosts would hold up the rest |
+| Behind a jump host | sshd dropped some of 28 handshakes | Those are tried again, eight at a time, once all first tries have ended; sooner, they were dropped again. The first still go at once, or dead hosts would hold up the rest |
 | A home on NFS | A shared lock on a file that was open only for writing failed | It is opened for reading too |
 | A project on NFS | After a rescoring, a peer took its own `flock` for a rival's claim | The writer locks only the byte before the claims |
 | A cloud's, behind a gateway | `up` dialled the private address | It also tries the name that `ssh -G` gives, and remembers that for `--dir` |

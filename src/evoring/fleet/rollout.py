@@ -85,18 +85,21 @@ class Rollout:
         """Without `create`, it passes over the hosts that have no folder."""
 
         unlisted = [each for each in self._fleet.hosts if each.folder not in {host.folder for host in hosts}]
+        top = f"{self._fleet.remote_dir}/{self._fleet.name}"
         problem, handshakes = self._run.problem, threading.Semaphore(HANDSHAKES)
         inputs = filter(stays_inside, (*problem.inputs, *self._logs))
         given = {"project": [problem.directory, *map(problem.path_of, inputs)], "create": create}
 
         def find(session: Session) -> Any:
-            """A jump host has a handshake with every connection."""
-            top = f"{self._fleet.remote_dir}/{self._fleet.name}"
+            """None if it was turned away, as by a jump host, which has a handshake with every connection."""
             try:
                 return session.call("find", fleet=top)
             except Unsure as error:
                 if not any(each in str(error) for each in _TURNED_AWAY):
                     raise
+            return None
+
+        def find_again(session: Session) -> Any:
             with handshakes:
                 session.reconnect()
                 return session.call("find", fleet=top)
@@ -116,6 +119,8 @@ class Rollout:
         self._opened.extend(Session(self._fleet, host, needs_our_python=create) for host in hosts)
         self.sessions = list(self._opened)
         seen = self._each(find)
+        seen |= self._each(find_again, [each for each in seen if seen[each] is None])
+        seen = {each: seen[each] for each in self.sessions}
         self._each(enter)
         self.sessions = [each for each in self.sessions if each.address]
 
