@@ -122,3 +122,18 @@ def test_only_the_operators_word_for_this_very_run_counts(tmp_path):
     word.write_bytes(word.read_bytes().replace(b"hill:Hill", b"hill:Evil"))
     succession.advance(RingFolder(project), print, waits=True)
     assert load_run(project / "run.toml") == old
+
+
+def test_a_pitch_search_goes_over_to_an_added_flight(launch, tmp_path):
+    evoring("data", "generate", logs := tmp_path / "project/logs", "--flights", 4)
+    (added := max(logs.iterdir())).rename(spare := tmp_path / added.name)
+    search, ring = logs.with_name("search.toml"), ("--dir", tmp_path / "ring")
+    search.write_text('[problem.options]\ndata = "logs"\ncost_s = 0.05\nsleep_s = 1\n')
+    evoring("init", search, "--out", run_file := logs.with_name("run.toml"))
+    launch("launch", run_file, *HERE, dir=ring[1])
+    evoring("start", *ring, "--min-peers", 1, "--wait", 60)
+    best = until(lambda: ask("status", *ring, "--wait", 60)["best"], "a result")
+    spare.rename(added)
+    assert "The ring goes on as run" in evoring("update", "--rescore", *ring).stdout
+    until(lambda: has_imported(*ring), "the import")
+    assert ask("get", *ring, best["id"]) and f"log {added.name}" in load_run(ring[1] / "run.toml").identity
