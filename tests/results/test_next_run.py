@@ -1,5 +1,6 @@
 """What `update --rescore` carries into the next run, and what its import waits for."""
 
+import asyncio
 import json
 import os
 from unittest.mock import MagicMock, Mock
@@ -12,11 +13,13 @@ from evoring.cli.init import init
 from evoring.evaluate.breeders import spool
 from evoring.fleet.hosts import Fleet, Host, remember
 from evoring.host.folder import CALLS
+from evoring.host.network.handshake import Handshake, Refused
 from evoring.launch import succession
+from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import load_run
-from evoring.model.search import StopRules
+from evoring.model.search import Fork, Search, StopRules
 from evoring.results.fork import source
 from evoring.results.fork.part import StillWritten
 from tests.ring.harness import write_search
@@ -91,3 +94,18 @@ def test_a_folder_with_a_call_under_way_is_not_read_yet(tmp_path):
         pass
     os.close(descriptor)
     assert not spool.has_running_calls(tmp_path / CALLS)
+
+
+def test_a_seed_that_has_yet_to_follow_does_not_turn_the_first_machine_away():
+    """That machine's peer is the only one that can serve the word."""
+    old = create_run(Search(), None, {})
+    new = replace(old, run_id=f"{old.run_id}.1.beef", fork=Fork(old.run_id))
+
+    async def enter(run):
+        await (seed := Handshake(old, [], Mock(), bool)).enter()
+        own = Handshake(run, ["seed"], lambda _, knock: own.receive(seed.receive(knock)), bool)
+        await own.enter()
+
+    asyncio.run(enter(new))
+    with pytest.raises(Refused, match="run_id"):
+        asyncio.run(enter(replace(new, fork=Fork("another"))))

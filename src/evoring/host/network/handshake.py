@@ -21,7 +21,7 @@ import msgspec
 
 from evoring.host.network.addresses import Address
 from evoring.host.network.envelope import HEADER, WIRE_VERSION, Envelopes, Kind, Replayed, derive
-from evoring.host.network.terms import Terms, differences, terms_of
+from evoring.host.network.terms import Terms, differences, is_of_the_run_before, terms_of
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run
 
@@ -182,7 +182,7 @@ class Handshake:
             return
         if theirs.fingerprint == self._terms.fingerprint:
             self._is_welcome = True
-        else:
+        elif not is_of_the_run_before(self._run, theirs):  # its launcher needs this peer up, to fetch the word
             self._refusals[seed] = f"its run file differs from this one: {differences(self._run, theirs)}"
         self._news.set()
 

@@ -50,6 +50,11 @@ def terms_of(run: Run) -> Terms:
     return Terms(values, b"".join(marks) if len(marks) <= _MARKS else b"")
 
 
+def is_of_the_run_before(run: Run, theirs: Terms) -> bool:
+    """Whether that peer has yet to follow the rescoring that made this run."""
+    return bool(run.rescorings) and theirs.values.get("run_id") == _brief(run.fork.run_id)
+
+
 def differences(run: Run, theirs: Terms) -> str:
     """How the terms of another peer differ from this run's, in words."""
     their_marks = {theirs.marks[start : start + _MARK_BYTES] for start in range(0, len(theirs.marks), _MARK_BYTES)}
