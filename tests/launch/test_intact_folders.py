@@ -75,6 +75,8 @@ def test_both_folders_of_one_member_are_started(folder, planned):
     keep(folder, 5, 5)
     assert planned() == (["m0"], {5: "m0"})
     assert planned(ids="5") == ([5], {"m0": 5})
+    keep(folder, "m0", 5, left=True)  # it has handed over
+    assert planned() == ([5], {}) and planned(machine=0) == (["m0"], {5: "m0"})
 
 
 @pytest.mark.parametrize("words", [HANDED_OVER, "This one could not hand over its history."])

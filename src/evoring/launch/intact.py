@@ -37,6 +37,6 @@ def passed_over(folder: RingFolder, share: Sequence[PeerName]) -> list[PeerName]
 def twins_of(folder: RingFolder, share: Sequence[PeerName]) -> dict[PeerName, PeerName]:
     """The other folders that have had the id of one of these, each with that one."""
     members = members_in(folder)
-    first = {members[name]: name for name in share if name in members}
+    first = {read_id(folder.data(name)): name for name in share}
     twins = (name for name, id in members.items() if id in first and name not in share)
     return {name: first[members[name]] for name in twins if not folder.is_running(name)}
