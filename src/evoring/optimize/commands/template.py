@@ -43,7 +43,7 @@ class Times(dict[str, int]):
 class Template:
     """It is read once. So `minimize` hashes and sends it as a part of the function, and no later edit reaches it."""
 
-    _times = Times()  # one that 0.6.0 has packed has none
+    _times = Times()  # by default it has none
 
     def __init__(
         self,
