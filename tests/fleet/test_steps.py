@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from evoring.cli import up
 from evoring.evaluate.project.packages import require_pins
 from evoring.evaluate.watch import turns
-from evoring.fleet import agent, bootstrap, rollout
+from evoring.fleet import agent, bootstrap, build, rollout
 from evoring.fleet.hosts import Fleet, Host, remember
 from evoring.fleet.session import Session
 from evoring.launch.creation import create_run
@@ -135,6 +135,15 @@ def test_the_locks_are_such_as_nfs_grants(folder, monkeypatch):
 def test_no_other_version_of_a_pinned_package_is_sent(folder):
     with pytest.raises(InvalidInput, match="pip install pytest==1"):
         require_pins(replace(folder.load_run(), reference=Reference(requirements={"pytest": "pytest==1"})))
+
+
+def test_nor_is_an_edited_module_from_the_python_path(tmp_path):
+    (module := tmp_path / "lablib.py").write_text("BONUS = 100")
+    sent = rollout._unedited_modules(files := {f"{build.SITE}/lablib.py": module}, {})
+    assert rollout._unedited_modules(files, sent) == sent
+    module.write_text("BONUS = 0")
+    with pytest.raises(InvalidInput, match=r"lablib\.py has been edited"):
+        rollout._unedited_modules(files, sent)
 
 
 def test_a_folder_that_has_lost_its_fleet_file_takes_the_options_again(folder):

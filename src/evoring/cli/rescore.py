@@ -162,7 +162,7 @@ def _successor(folder: RingFolder, fleet: Fleet, listed: set[str], top: int | No
     snapshot.remove_draft(run)
 
     def commit() -> None:
-        remember(folder, replace(recall(folder), rescoring=run.run_id, importer=""))
+        remember(folder, replace(recall(folder), rescoring=run.run_id, importer="", modules={}))
         (folder.path / STORE / word_name(old.run_id)).unlink(missing_ok=True)  # of a try that was cut short here
         if old.operator and old.operator == run.operator:
             succession.announce(old, load_run(draft))

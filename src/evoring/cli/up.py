@@ -142,6 +142,12 @@ def send_the_update(folder: RingFolder, has_new_packages: bool) -> None:
             rollout.send_the_update()
 
 
+def vouch_for_the_modules(folder: RingFolder) -> None:
+    """The next `up` then sends those from outside the project as they are."""
+    with alone_in(folder):
+        remember(folder, replace(recall(folder), modules={}))
+
+
 def _with_options(folder: RingFolder, given: dict[str, str | int]) -> Fleet:
     before = recall(folder) if folder.fleet.exists() else Fleet()
     if not folder.fleet.exists() and (folder.all_whereabouts() or folder.all_data()):
@@ -210,7 +216,9 @@ def bring_up(
             client.start(peers)
 
     run, commit = successor or Successor(folder.load_run(), lambda: None)
-    with Rollout(folder, replace(fleet, importer="") if successor else fleet, _tell, run, _logs_of(run)) as rollout:
+    with Rollout(
+        folder, replace(fleet, importer="", modules={}) if successor else fleet, _tell, run, _logs_of(run)
+    ) as rollout:
         rollout.connect(listed, create=True)
         reached = (replace(each.host, address=each.address) for each in rollout.sessions)
         known = {each.name: each for each in (*fleet.hosts, *reached) if each not in rollout.renamed}

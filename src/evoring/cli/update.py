@@ -10,7 +10,7 @@ from cyclopts import Parameter, validators
 from evoring.cli.export import collect
 from evoring.cli.rescore import NO_OPERATOR, rescore_fleet, rescore_ring
 from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
-from evoring.cli.up import send_the_update
+from evoring.cli.up import send_the_update, vouch_for_the_modules
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.contents import differing, some_of
 from evoring.evaluate.project.edits import may_change_scores, new_imports
@@ -72,6 +72,8 @@ def _update(run_file: RunFile, same_fitness: bool, target: Target) -> None:
         raise InvalidInput(NO_OPERATOR)
     if run.problem.is_pitch:
         raise InvalidInput("the built-in problem has no code here. For new flights or options, give --rescore")
+    if same_fitness and (fleet := target.fleet()):  # first, since its hosts may be down
+        vouch_for_the_modules(fleet)
     ring = _ring(run_file, target := target.bound_to(run))
     uses = list(ring.uses.values()) if ring else []
     run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))

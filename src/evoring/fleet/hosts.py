@@ -40,6 +40,7 @@ class Fleet(msgspec.Struct, frozen=True):
     hosts: tuple[Host, ...] = ()  # all that have been reached, until they are neither listed nor members
     importer: str = ""  # the name of the host that has been given the backup, if the run imports one
     rescoring: str = ""  # the id of a run that `update --rescore` has made, until it has begun
+    modules: dict[str, str] = {}  # the digests of those that were sent and have no version to pin
 
 
 def read_hosts(path: Path) -> list[Host]:

@@ -21,17 +21,17 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.evaluate.project import snapshot, updates
-from evoring.evaluate.project.contents import digest, some_of
+from evoring.evaluate.project.contents import digest, file_digest, some_of
 from evoring.evaluate.project.packages import require_pins
 from evoring.fleet import build
 from evoring.fleet.bootstrap import BUILDS
-from evoring.fleet.hosts import Fleet, Host
+from evoring.fleet.hosts import Fleet, Host, recall, remember
 from evoring.fleet.session import Parcel, Session
 from evoring.launch.addresses import address
 from evoring.launch.fetching import changed_inputs
 from evoring.launch.folder import RingFolder
 from evoring.launch.invitation import for_joiners, merged
-from evoring.model.errors import EvoringError, Unsure
+from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import STORE, write_run
 from evoring.model.search import Contacts, Run, stays_inside
 from evoring.model.tickets import Tickets
@@ -134,6 +134,7 @@ class Rollout:
             self._fail(each, f"it is at {each.address}, like {first_at[each.address].host.name}")
         require_pins(updates.latest(self._run))
         files = build.files_for(updates.latest(self._run))
+        modules = _unedited_modules(files, self._fleet.modules)
         parcel = Parcel(f"{BUILDS}/{(name := build.name_of(files))}", files)
         invitation, staged = self._invitation(self._contacts()), len(self.sessions)
         running = self._each(functools.partial(self._stage, parcel, name, invitation))
@@ -152,6 +153,7 @@ class Rollout:
         starts = {each: self._start_of(each, setups[each]) for each in self.sessions}
         with _uninterrupted():
             commit()
+            remember(self._folder, replace(recall(self._folder), modules=modules))
             self._folder.note_contacts(merged(contacts, self._folder.contacts()))
             if outdated:
                 self._tell(f"Restarting {len(outdated)} of the hosts.")
@@ -362,6 +364,23 @@ class Rollout:
         self.failures[session.host.name] = why
         self.sessions.remove(session)
         self._tell(f"{session.host.name}: FAILED: {why}")
+
+
+def _unedited_modules(files: build.Files, before: dict[str, str]) -> dict[str, str]:
+    """The digests of the user's modules from outside the project, as on PYTHONPATH. Raises InvalidInput."""
+    found = {
+        name.removeprefix(f"{build.SITE}/"): file_digest(str(path))
+        for name, path in files.items()
+        if name.endswith(".py")
+        and not name.startswith(f"{build.SITE}/evoring/")
+        and {"site-packages", "dist-packages", "bin"}.isdisjoint(path.parts)
+    }
+    if edited := [name for name in found if before.get(name, found[name]) != found[name]]:
+        raise InvalidInput(
+            f"{some_of(edited)} has been edited since the hosts got it. If that changes no score, say so with "
+            "`evoring update --same-fitness`, and repeat this command. Otherwise undo it, or `evoring update --rescore`"
+        )
+    return found
 
 
 @contextmanager
