@@ -34,7 +34,7 @@ def test_a_choice_tells_one_as_an_integer_from_one_as_a_float(options):
 
 
 def test_a_column_with_a_gap_keeps_its_large_integers():
-    assert outcome._frame([{"metrics.seed": 2**62 + 1}, {}], "")["metrics.seed"][0] == 2**62 + 1
+    assert int(outcome._frame([{"metrics.seed": 2**62 + 1}, {}], "")["metrics.seed"][0]) == 2**62 + 1
 
 
 def test_start_from_keeps_weights_though_the_best_has_none_and_a_history_outlasts_chdir(tmp_path):
