@@ -54,8 +54,11 @@ def held():
 
 @pytest.fixture
 def tmp_path(tmp_path, request):
-    """A test that is marked `deadline` has it in memory, since other tests can hold up a disk for seconds."""
-    if request.node.get_closest_marker("deadline"):
+    """A test that is marked `deadline` has it in memory, since other tests can hold up a disk for seconds.
+
+    With `on_disk=True` it keeps the real disk.
+    """
+    if (marker := request.node.get_closest_marker("deadline")) and not marker.kwargs.get("on_disk"):
         with tempfile.TemporaryDirectory(dir="/dev/shm", ignore_cleanup_errors=True) as folder:
             yield Path(folder)
     else:

@@ -22,6 +22,7 @@ def logged(folder):
     return [tuple(line.split()) for line in (folder / "steps").read_text().splitlines()]
 
 
+@pytest.mark.deadline(on_disk=True)
 def test_requeues_keep_the_training(tmp_path):
     """10 minutes and 4, scaled down. Each evaluation outlasts a slot and its grace."""
     outcome = requeue.measure(tmp_path, signal.SIGTERM, evaluation_s=5, slot_s=2)

@@ -99,6 +99,7 @@ def test_faults_are_inflicted_and_one_that_cannot_be_is_named(tmp_path):
     assert any(e.event == "peer_down" and e.fields["peer"] == 4 for e in events)
 
 
+@pytest.mark.deadline(on_disk=True)
 def test_members_join_drain_leave_and_are_retired(tmp_path):
     (tmp_path / "s.toml").write_text(CHANGES)
     status, out, _ = finish(evoring("drill", tmp_path / "s.toml", "--dir", tmp_path, "--logs", tmp_path / "logs"))
