@@ -97,5 +97,5 @@ def test_a_ring_says_so_once_every_call_has_long_been_refused(refused, is_said):
     def look(nodes):
         said.update(cause.error for node in nodes for cause in node.progress.causes)
 
-    play(Model(refused=refused), replace(StopRules(), duration_s=75), 80, peers=1, breeders=4, look=look)
+    play(Model(refused=refused), replace(StopRules(), duration_s=100), 105, peers=1, breeders=4, look=look)
     assert any("has been refused" in each and "RateLimited" in each for each in said) == is_said

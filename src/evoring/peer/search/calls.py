@@ -150,7 +150,7 @@ class Calls:
         rest_s = asked_s or min(2.0 ** min(self._refusals / (self.most or self._pace.slots), 10) / 2, LONGEST_REST_S)
         self.resting += 1
         ctx.spawn(self._end_rest(rest_s * (1 + ctx.rng.random() / 4)))
-        return now() + rest_s - self._refused_since >= LONGEST_REST_S
+        return now() + asked_s - self._refused_since >= LONGEST_REST_S
 
     async def _end_rest(self, after_s: float) -> None:
         await asyncio.sleep(after_s)

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from evoring.peer.ports import PeerStopped
 from evoring.peer.storage import meta
 
-VERSION = 6
+VERSION = 7
 READABLE_SINCE = 4  # later versions have only added values, so such a database is read as it is
 FORMAT = "format"  # the key of a copy of that number, for when the header is damaged
 _TWICE = 0x10001  # the version is stored in both halves of the word, so that damage cannot pass for a later one
