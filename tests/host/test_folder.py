@@ -55,12 +55,12 @@ def test_anothers_folder_is_refused_even_if_it_appears_late(tmp_path, run, peer,
     for attempt in (late.claim, lambda: DataFolder(tmp_path / "data", run, peer)):
         with pytest.raises(InvalidInput, match=message):
             attempt()
-    assert sorted(path.name for path in folder.path.iterdir()) == ["evoring-v6.peer-3.run-run", "original"]
+    assert sorted(path.name for path in folder.path.iterdir()) == ["evoring-v7.peer-3.run-run", "original"]
 
 
 def test_a_later_format_and_a_file_are_refused(tmp_path):
-    (label := tmp_path / "evoring-v6.whatever").touch()
-    with pytest.raises(InvalidInput, match="has format 6"):
+    (label := tmp_path / "evoring-v8.whatever").touch()
+    with pytest.raises(InvalidInput, match="has format 8"):
         DataFolder(tmp_path, "run", 3)
     with pytest.raises(InvalidInput, match="Not a directory"):
         DataFolder(label, "run", 3)

@@ -143,8 +143,8 @@ def test_files_of_the_wrong_kind_or_format_are_named(tmp_path, run):
         load_search(path)
     with pytest.raises(InvalidInput, match="evoring init"):
         load_run(tmp_path / "search.toml")
-    with pytest.raises(InvalidInput, match="has format 7"):
-        load_run(saved(tmp_path, path.read_text().replace("format = 6", "format = 7\nnew = 1"), "newer.toml"))
+    with pytest.raises(InvalidInput, match="has format 8"):
+        load_run(saved(tmp_path, path.read_text().replace("format = 7", "format = 8\nnew = 1"), "newer.toml"))
     with pytest.raises(InvalidInput, match="No such file"):
         load_run(tmp_path / "absent.toml")
 

@@ -168,16 +168,16 @@ def test_a_release_refuses_what_this_one_has_stored_and_says_why(tmp_path, relea
     before, addresses = contents(ring), ("--listen", "127.0.0.1:0", "--http", "127.0.0.1:0")
     for run_file in (ring / "run.toml", tmp_path / "old.toml"):
         refused = evoring("peer", run_file, "--id", 0, "--data", ring / "peer-0", *addresses, env=env, code=2)
-        assert "has format 6" in refused.stderr
+        assert "has format 7" in refused.stderr
     assert contents(ring) == before
 
 
 def test_a_later_format_is_not_read_from_the_disks(tmp_path):
     evoring("run", write_search(tmp_path, stop="evaluations = 5"), "--peers", 1, "--dir", ring := tmp_path / "ring")
-    (label,) = (ring / "peer-0").glob("evoring-v6.*")
-    label.with_name(label.name.replace("v6", "v7")).touch()
+    (label,) = (ring / "peer-0").glob("evoring-v7.*")
+    label.with_name(label.name.replace("v7", "v8")).touch()
     for command in (["best"], ["export", "--out", tmp_path / "export"], ["history", "--out", tmp_path / "all.csv"]):
-        assert "has format 7" in refusal(*command, "--dir", ring)
+        assert "has format 8" in refusal(*command, "--dir", ring)
 
 
 def test_a_noisy_run_of_the_last_release_is_continued(tmp_path, release):

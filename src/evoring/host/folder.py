@@ -21,7 +21,7 @@ from evoring.migrate import unnamed
 from evoring.model.errors import InvalidInput
 from evoring.model.syncing import sync, sync_name
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 EVENTS = "events.jsonl"
 SPOOL = "spool"
 CALLS = "calls"  # the breeders' spool

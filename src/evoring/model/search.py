@@ -14,7 +14,7 @@ from evoring.model.baseline import Baseline, Flagged
 from evoring.model.candidate import Result, structure_id
 from evoring.model.record import Record, Traits, seal
 
-RUN_FORMAT = 6
+RUN_FORMAT = 7
 SLOW_REFERENCE_S = 10.0  # `init` waits no longer for an evaluation, and nor does a machine with the run's hashes
 LEAST_DISK_MB = 0.001
 MOST_WHOLE = 2**63 - 1  # as far as TOML's integers go

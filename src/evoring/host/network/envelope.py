@@ -23,7 +23,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from evoring.model import limits
 
-WIRE_VERSION = 6
+WIRE_VERSION = 7
 SALT_BYTES = 16
 TAG_BYTES = 16
 HEADER = struct.Struct(f">BB{SALT_BYTES}sQ")  # version, kind, salt, counter; the last 12 bytes are the nonce

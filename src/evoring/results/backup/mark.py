@@ -6,7 +6,7 @@ from pathlib import Path
 from evoring.model.errors import InvalidInput
 
 MARK, WHOLE, INCOMPLETE, PACKS = "backup.json", "seal", "incomplete", "packs"
-FORMAT = 6
+FORMAT = 7
 IS_NO_RING = "is a backup. `export` and `history` read it, and `evoring restore` makes a ring's folder of it"
 RESTORED = "restored"  # in the ring's folder: its own copy of the backup, since the original may go on changing
 
