@@ -107,7 +107,7 @@ def _left(intake: Intake, peer: int, name: str, batch: Batch) -> dict[int, Given
     earlier = [progress for each, progress in intake.earlier_progress if each == name and has_rejoined]
     left, finished = intake.progress.setdefault(name, min([(len(share), b""), *earlier], key=_standing))
     done = int.from_bytes(finished)
-    return {place: share[-1 - place] for place in reversed(range(left)) if not done >> place & 1}
+    return {place: share[-1 - place] for place in reversed(range(min(left, len(share)))) if not done >> place & 1}
 
 
 def _standing(progress: tuple[int, bytes]) -> int:
