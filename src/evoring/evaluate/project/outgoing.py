@@ -58,7 +58,7 @@ def staying(
             continue
         private, copy = privacy.reason_for(name), (copies or {}).get(name, path)
         if credentials and copy.is_file() and copy.stat().st_size <= MOST_BYTES:
-            if credentials.keep_out(name, copy, stays=bool(private)):
+            if credentials.keep_out(name, copy, bool(private)):
                 found[name] = Reason(Why.OURS if is_evorings(name, copy) else Why.KEY, name)
                 continue
             if not (private or privacy.is_named(name)) and packs_a_login(copy, credentials):
