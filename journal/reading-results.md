@@ -33,12 +33,22 @@ These were judged on examples, and not built.
 | Kind | Read right | Refused | Ordinary, and refused | Misread |
 |---|---|---|---|---|
 | Logs | 2,091 | 909 | 0 | 0 |
-| Aligned tables | 2,882 | 118 | 0 | 0 |
+| Aligned tables | 2,881 | 119 | 1 | 0 |
 | CSV | 3,000 | 0 | 0 | 0 |
 | JSON | 2,578 | 422 | 0 | 0 |
 
-The refused ones have a rival label, a space in an unquoted cell, or JSON that is not valid.
+The refused ones have a rival label, a space in an unquoted cell, or JSON that is not valid. The ordinary one is followed by a message that has the shape of its rows.
 
 Those tests found four misreadings in the first draft: a torn last row was passed over if another table followed; a brace in a text ended an object; a label in such a text counted as a key; and a heading's `#` was taken for the gap above an index. Long inputs found two quadratic searches.
+
+A second model then broke the first version that landed, with output that those tests did not write:
+
+| Output | What happened | Now |
+|---|---|---|
+| `wrote fitness`, above `elapsed 2.5` | It was taken for a table | An aligned row needs two numbers, or its cell is never read |
+| A row `init` or `final` among numbered ones | The other rows, or that one, were passed over | The first is read on from, and the last is refused |
+| `Time: 12.5 s` below rows with names | It was the last row | Such rows must have their numbers in the same columns |
+| `Trial 1 loss`, `time: 1.2s loss` | They were refused, as two qualifiers | A number after a word counts as any number. So `top 5 error` overrules `top 1 error`, though not `error` |
+| `93/100` with a `pattern` | It was refused as cut short | A pattern is held only to the number's own sign, digits and exponent |
 
 For 100,000 lines it takes 0.03 s of CPU if the last mention is plain, 1.4 s for a table, and up to 8 s if every line must be compared. It looks at 4 MB on either side of the label's last place, and at the file's last 4 MB.

@@ -11,6 +11,8 @@
 | A list was one argument if an item had a space | One variable held all items | One for each |
 | `model` and `model.lr` were refused in some processes | The names were in a set's order, which also changed the function's hash | They are sorted, the longest first |
 
+A second model found that the first fix took an argument `eval` or `.` for the shell's, and missed `./Allrun` and `. "$(dirname "$0")"/params.txt`. Those now count where a command begins.
+
 **Tests.** In `tests/optimize/test_command.py`, from `test_any_format_of_pythons_is_filled_in` on.
 
 **Cost.** Text with quotes or `;` needs a file that is named as data. A `Command` under `minimize` is another function than it was in 0.6.0.

@@ -268,6 +268,13 @@ def test_a_refusal_shows_the_lines_and_names_the_remedy():
         read("fitness = 1\nmore\nstd. fitness = 2\n")
 
 
+@pytest.mark.parametrize("content", ["MARKED here", "MARKED", "fitness = MARKED", "fitness = 1\nMARKED fitness = 2"])
+def test_a_refusal_has_output_only_in_its_quoted_lines(content):
+    with pytest.raises(EvoringError, match="MARKED") as refusal:
+        read(content)
+    assert all(line.startswith("> ") for line in str(refusal.value).split("\n") if "MARKED" in line)
+
+
 def test_output_that_comes_after_the_commands_end_counts(monkeypatch):
     monkeypatch.setattr(program, "QUIET_S", 60)
     after_the_end = "(while kill -0 $$ 2> /dev/null; do :; done; {}) &"
@@ -316,6 +323,8 @@ def test_the_number_of_arguments_does_not_depend_on_their_text(line, count):
         ("make -s", "Makefile"),
         (". ./job.txt", "job.txt"),
         ("cat job | sh", "job"),
+        ('cd .; . "$(dirname "$0")"/job.txt', "job.txt"),
+        ("if true; then ./job.txt; fi", "job.txt"),
         (["bash", "-ce", "echo {t}"], ""),
         (["bash", "-ce", "{t}"], ""),
         (["awk", "BEGIN { print {t} }"], ""),
@@ -329,6 +338,12 @@ def test_text_is_refused_wherever_it_may_be_run(line, name):
     write(**{name or "empty": "echo {t}" * bool(name)})
     with pytest.raises(InvalidInput, match="could run as code"):
         Command(line, "case").program({"t": Choice(["1", "3; echo 4"])}, ProblemSettings())
+
+
+@pytest.mark.parametrize("line", ["echo eval ssh {t} | grep . in.txt", ["echo", "--mode", "eval", "{t}"]])
+def test_an_argument_that_is_named_like_a_shells_command_is_none(line):
+    write(**{"in.txt": "{t}"})
+    assert Command(line, "case").program({"t": Choice(["a; b"])}, ProblemSettings())
 
 
 def test_data_takes_any_text_and_a_file_of_no_known_kind_takes_words():

@@ -50,7 +50,7 @@ def read(text, **where):
         FOAM + "1    \t9\t8\t7\t6\n2    \t2.39\t8\t7\t6\n",
         "time [s],Cd,Cl\n1,2.39,1.2\n",
         "time [s]  Cd [-]\n1 2.39\n",
-        "step Cd\n(-) (-)\n----\n1 2.39\n----\nelapsed 7\n",
+        "step Cd\n(-) (-)\n----\n1 2.39\n----\nelapsed 7 s\n",
         TABLE + "\nrank cpu_s wait_s\n0 7.5 0.25\n",
         "iter Cl Cd\n1 1.0 9.9\n\n" + TABLE,
         "Cd = 9.9\n" + TABLE + "End\n",
@@ -64,6 +64,14 @@ def read(text, **where):
         "name\tgap\tCd\nwing 7\t\t2.39\n",
         "| step | Cd |\n|---|---|\n| 1 | 2.39 |\n",
         "Cd\n9\n2.39\n",
+        "epoch,Cd\ninit,9\n1,7\n2,2.39\n",
+        "epoch Cd Cl\ninit 9 1\n1 2.39 1\n",
+        "time,Cd\ns,N\n1,9\n2,2.39\n",
+        "Trial 1 Cd = 9\nTrial 2 Cd = 2.39\n",
+        "time: 1.2s Cd: 9\ntime: 1.3s Cd: 2.39\n",
+        "acc: 10% Cd: 9\nacc: 20% Cd: 2.39\n",
+        "lr 0.1 Cd: 9\nlr 1e-2 Cd: 2.39\n",
+        "[0]\ttrain:0.9\tCd:9\n[1]\ttrain:0.5\tCd:2.39\n",
     ],
 )
 def test_ordinary_output_is_read(text):
@@ -78,6 +86,13 @@ def test_ordinary_output_is_read(text):
         *(f"Cd = {each}\n" for each in ("2,39", "2 390", "2'390", "2.39 x 10^3", "2.39 E-03", "2 / 39", "2-390")),
         "12:00:01 INFO Cd = 2.39\n12:00:01 INFO delta Cd = 7\n",
         "Cl, Cd = 7, 2.39\n",
+        "Evaluating Cd\nnodes 120\n",
+        "Cd = 2.39\nwrote Cd\nelapsed 7\n",
+        "Cd = 2.39\nCd evaluation done\n7 seconds elapsed\n",
+        "epoch,Cd\n1,9\nfinal,2.39\n",
+        TABLE + "3r 7 1\n",
+        "case Cd Cl\nwing 2.39 1.1\nTime: 12.5 s\n",
+        "case Cl Cd\nwing 1.1 2.39\n\nElapsed = 12.5\n",
         "Cl Cd: 7 2.39\n",
         "Cd = 9\nCd, Cl = 2.39 7\n",
         "Cd = 9\nCd ....... 2.39\n",
@@ -119,6 +134,7 @@ def test_what_has_two_readings_is_refused(text):
         ("Schritt\tVerlust\n100\t2,39", 2, None),
         *((each, 2, None) for each in ("100 2,39 3,5", "Cd 2,39", "10 1,234.5", "1\t\t2.39\t7", "step 5, 2.39, 7")),
         ("2,39", 1, None),
+        ("1,5\n2,7", 2, 7),
         ("step,Cd\n1,2,39", 2, None),
     ],
 )
@@ -138,6 +154,10 @@ def test_a_column_is_a_spreadsheets_or_is_refused(text, column, expected):
 def test_a_pattern_that_takes_part_of_a_number_is_refused(text, pattern):
     assert read(text, pattern=pattern) is None
     assert read("Cd = 2.39, Cl = 7", pattern=r"Cd = ([\d.]+)") == X
+
+
+def test_a_pattern_may_take_one_of_several_numbers():
+    assert read("Correct: 93/100", pattern=r"Correct: (\d+)") == read("100,93,3", pattern=r"^\d+,(\d+)") == 93
 
 
 def test_a_long_table_is_read_without_its_middle(monkeypatch):

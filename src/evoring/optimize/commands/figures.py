@@ -18,7 +18,7 @@ from evoring.model.candidate import Result
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Count, stays_inside
 from evoring.optimize.commands import mentions, tables
-from evoring.optimize.commands.numbers import Unreadable, number_in, rest_of
+from evoring.optimize.commands.numbers import Unreadable, number_in
 
 STDOUT = "stdout"
 TAIL_BYTES = 65_536  # in which a last line and its heading are looked for
@@ -87,7 +87,8 @@ class Figures:
         state = f"its last line is {_shown(' '.join(rows[-1]))}" if rows else "it is empty"
         raise Unreadable(
             f"{file} has no line `{names[0]} = NUMBER`, and does not end with {len(names)} "
-            f"number{'s' * (len(names) > 1)} alone: {state}"
+            f"number{'s' * (len(names) > 1)} alone",
+            f"({state})",
         )
 
 
@@ -136,17 +137,19 @@ def _find(name: str, figure: Figure, content: Content) -> str | None:
     if not figure.pattern:
         return mentions.last_word(label := figure.label or name, _text(_near(label, content)))
     found = deque(re.finditer(figure.pattern.encode(), content, re.MULTILINE), maxlen=1)
-    return _whole_word(found[0], content, "-(" in figure.pattern) if found else None
+    return _whole_word(found[0], content, figure.pattern) if found else None
 
 
-def _whole_word(found: re.Match[bytes], content: Content, has_the_sign: bool) -> str:
+def _whole_word(found: re.Match[bytes], content: Content, pattern: str) -> str:
     """Raises Unreadable if the pattern has passed over a number's sign or digits, unless it spells them out."""
     (start, end), taken = found.span(1), _text(found[1] or b"")
     before, after = _text(content[max(0, start - 20) : start]), _text(content[end : end + 40])
-    first = re.search(r"\d\.?\Z" if has_the_sign else r"(?:\d\.?|(?<![\w-])-)\Z", before)
+    first = re.search(r"\d\.?\Z" if "-(" in pattern else r"(?:\d\.?|(?<![\w-])-)\Z", before)
     is_cut = first and re.match(r"[\d.]", taken)
-    if is_cut or (end == found.end() and rest_of(taken.lstrip(), after)):
-        raise Unreadable(f"has more of the number than {_shown(taken)}", (before + taken + after).strip())
+    may_have_a_comma = taken.strip(" +-").isdigit() and "," not in pattern
+    goes_on = re.match(r"\.?\d|[eEdD][+-]?\d" + r"|,\d" * may_have_a_comma, after) and re.search(r"[\d.]\Z", taken)
+    if is_cut or (end == found.end() and goes_on):
+        raise Unreadable("has more of the number than is matched", (before + taken + after).strip(), f"({taken})")
     return taken.strip()
 
 
@@ -157,7 +160,7 @@ def _number(name: str, figure: Figure, word: str | None) -> float:
         )
         raise Unreadable(f"{figure.file} has no {f'match for the pattern of {name}' if figure.pattern else what}")
     if (number := number_in(word)) is None:
-        raise Unreadable(f"{figure.file} gives {name} as {_shown(word)}, which is no finite number")
+        raise Unreadable(f"{figure.file} has no finite number for {name}", f"(it gives that as {_shown(word)})")
     return number
 
 

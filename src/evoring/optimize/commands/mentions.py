@@ -61,7 +61,8 @@ def last_word(label: str, text: str) -> str | None:
             seen.add(earlier.qualifier)
             if _differ(earlier, last) and not _overrules(last.qualifier, earlier.qualifier):
                 one, other = (" ".join((*each.qualifier, label)) for each in (earlier, last))
-                raise Unreadable(f"has both `{one:.60}` and, later, `{other:.60}`", *earlier.lines, *last.lines)
+                both = f"(both `{one:.60}` and, later, `{other:.60}`)"
+                raise Unreadable(f"has `{label}` with different words before it", *earlier.lines, *last.lines, both)
     return last.word
 
 
@@ -158,8 +159,13 @@ def _qualifier(before: str) -> tuple[str, ...]:
         word, previous = words[at], words[at - 1]
         is_a_dash = word == "-" and before.endswith(" ") and (previous in _LEVELS or not previous[:1].isalpha())
         is_named = previous[-1:].isalpha() and previous not in _LEVELS and not _COUNTER.fullmatch(previous)
-        if word in _LEVELS or is_a_dash or _ENDS_A_PHRASE.search(word) or (_COUNT.fullmatch(word) and not is_named):
+        is_a_value = re.search(r"[a-z][:=] ?[-+.]?\d\S*\Z", f"{previous[-2:]} {word}")  # as in "time: 1.2s"
+        if word in _LEVELS or is_a_dash or is_a_value or _ENDS_A_PHRASE.search(word):
             return tuple(words[at + 1 :])
+        if _COUNT.fullmatch(word) and not is_named:
+            return tuple(words[at + 1 :])
+        if is_named and re.match(r"[-+.]?\d", word):  # `Trial 1` and `Trial 2` are one qualifier
+            words[at] = "N"
     return tuple(words[2:])
 
 

@@ -14,7 +14,7 @@ _INTEGER_GOES_ON = re.compile(r"[,']\d|[^\S\n\t]\d{3}(?!\d)")
 
 
 class Unreadable(Exception):
-    """Its arguments are the reason, and any lines that show it."""
+    """Its arguments are the reason, and any lines that show it. Only those quote output, as viewers get the reason."""
 
 
 def number_in(word: str) -> float | None:

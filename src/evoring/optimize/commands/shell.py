@@ -8,15 +8,18 @@ from typing import NamedTuple
 _PLAIN = re.compile(r"[\w@%+=:,./-]+")
 _BEGINS_A_COMMAND = re.compile(r"""[;&|$`<>\\'"\n\r]""")
 _FLAG_FOR_CODE = re.compile(r"-[a-z]*c|-e|--eval")  # as in `bash -lc`, `python -c` and `perl -e`
+_BEGINNING = r"(?:^|[;&|({\n]|\b(?:if|then|else|do|while|exec|time|nohup|command) )[ \t]*"  # of a command
 _TAKES_CODE = re.compile(
-    r"(?:(?<![^\s;&|(])(?:eval|ssh) [^;&|\n]*"
+    rf"(?:{_BEGINNING}(?:eval|ssh) [^;&|\n]*"
     r"|(?<![^\s;&|(/])(?:(?:ba|da|k|z|t?c)?sh|python[\d.]*|perl) +(?:-\S+ +)*-[A-Za-z]*[ce][a-z]* +(?:-\S+ +)*\S*)\Z"
 )
 _SYNTAX = re.compile(r"""\\.|\$?\(|<<|[)'"`]|(?<!\S)#""", re.DOTALL)
 _SCRIPTS = ".sh", ".bash", ".zsh", ".ksh", ".csh", ".py", ".slurm", ".sbatch", ".pbs", ".mk"
 _MAKEFILES = "Makefile", "makefile", "GNUmakefile"
 _DATA = ".json", ".csv", ".tsv", ".xml", ".yaml", ".yml", ".toml", ".ini", ".txt", ".dat", ".deck", ".inp"
-_RUNS_A_FILE = r"(?<![^\s;&|(/])(?:(?:ba|da|k|z|t?c)?sh|source|\.|sbatch|make +-f) +(?:-\S+ +|< *)*[\"']?(?:\S*/)?"
+_SHELL = r"(?<![^\s;&|(/])(?:(?:ba|da|k|z|t?c)?sh|sbatch|make +-f) +(?:-\S+ +|< *)*"
+_FOLDER = r"(?:\$\([^()\n]*\)|`[^`\n]*`|\$(?!\()|[^\s;&|$`=]){0,200}/"
+_RUNS_A_FILE = rf"""(?:(?:{_SHELL}|{_BEGINNING}(?:source|\.) +)(?:{_FOLDER})?|{_BEGINNING}{_FOLDER})["']?"""
 
 
 class Place(NamedTuple):

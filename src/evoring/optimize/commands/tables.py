@@ -53,7 +53,8 @@ def under(label: str, lines: Sequence[str], at: int) -> Cell | None:
     if columns is None or any(map(is_numeric, heads)) or any(_heads(each, delimiter, first) for each in passed):
         return None
     numeric = sum(map(is_numeric, first.cells))
-    if (delimiter and columns) or (numeric and (_begins_with_a_number(first) or 2 * numeric >= len(first.cells))):
+    is_a_row = numeric >= min(2, len(first.cells)) and (_begins_with_a_number(first) or 2 * numeric >= len(first.cells))
+    if (delimiter and columns) or (numeric and is_a_row):  # a sentence often has one number
         last, is_clear = _last_row(first, rows, delimiter, heads)
         word = last.cells[min(columns)] if is_clear and len(columns) == 1 else None
         is_one_number = not columns and len(last.cells) == 1  # it may well be the figure, below a sentence
@@ -86,22 +87,26 @@ def _aligned_columns(label: str, heading: str, row: _Row) -> set[int] | None:
 
 def _last_row(last: _Row, rows: Iterator[_Row], delimiter: str, heads: list[str]) -> tuple[_Row, bool]:
     """And whether it is clear that this is whole, and is the last. A message may interrupt a table."""
-    is_counted, width = _begins_with_a_number(last), len(last.cells)
+    width = len(last.cells)
     before: _Row | None = None  # the last line that is no row
     torn: _Row | None = None
     is_elsewhere = False  # in a table of another width
     for row in (each for each in rows if not _RULE_OR_UNITS.fullmatch(each.line)):
         is_comment, numeric = bool(_COMMENT.match(row.line)), sum(map(is_numeric, row.cells))
-        is_alike = not is_comment and _begins_with_a_number(row) == is_counted
+        is_counted, has_a_count = _begins_with_a_number(last), _begins_with_a_number(row)
+        fits = len(row.cells) == width and (_shape(row) == _shape(last) or bool(delimiter))  # but for its first cell
+        is_alike = not is_comment and (has_a_count == is_counted or (has_a_count and fits and not before))
         goes_on = is_counted and (number_in(_first(row)) or 0) > (number_in(_first(last)) or 0)
         is_headed = bool(before and is_alike and numeric and _heads(before.line, delimiter, row))
-        if not (is_alike and numeric and len(row.cells) == width):
+        if not (is_alike and numeric and len(row.cells) == width and (is_counted or fits)):
             is_elsewhere |= is_headed
             if before:
                 is_torn = goes_on and 2 * numeric > len(row.cells) and not is_elsewhere
             else:
                 is_torn = is_counted or len(row.cells) == width or bool(delimiter and len(row.cells) > 1)
-            torn = row if is_alike and is_torn else torn
+            is_named = numeric and fits and not (is_comment or is_elsewhere)  # as `final` is, below numbered rows
+            is_named = is_named and not (before and (width < 3 or _heads(before.line, delimiter, row)))
+            torn = row if (is_alike and is_torn) or (is_named and not is_alike) else torn
             before = row if not is_comment or _heads(row.line, delimiter, last) else before
         elif before and is_headed and (not goes_on or {*heads} & {*before.cells} - {""}):
             break
@@ -110,6 +115,10 @@ def _last_row(last: _Row, rows: Iterator[_Row], delimiter: str, heads: list[str]
         else:
             last, before, torn, is_elsewhere = row, None, None, False
     return torn or last, not torn
+
+
+def _shape(row: _Row) -> list[bool]:
+    return list(map(is_numeric, row.cells[1:]))
 
 
 def _heads(line: str, delimiter: str, row: _Row) -> bool:
@@ -153,7 +162,7 @@ def _with_commas(column: int, line: str) -> str | None:
     """The column's word, if every comma that no space follows may be part of a number."""
     words = [each.rstrip(",").strip("()[]") for each in _WORD.findall(line)]
     numbers = [each for each in words if "," in each and not each.startswith('"')]
-    is_csv = len(words) == 1 and not re.fullmatch(r"[+-]?\d+,\d+(?:[eE][+-]?\d+)?", words[0])
+    is_csv = len(words) == 1 and (column > 1 or not re.fullmatch(r"[+-]?\d+,\d+(?:[eE][+-]?\d+)?", words[0]))
     if not numbers or is_csv or not all(map(WITH_COMMAS.fullmatch, numbers)):
         return None
     return _at(column, words) or numbers[-1]
