@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
-from evoring.cli.target import Target, WithOthers
+from evoring.cli.target import Target, WithOthers, _stopped
 from evoring.launch.addresses import reserve
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder, Whereabouts
@@ -53,3 +53,10 @@ def test_a_watch_by_invitation_outlasts_the_inviter_and_sees_the_finish(tmp_path
         last.has_finished.set()
     assert watch.wait(30) == 0
     assert "finished" in watch.stdout.readlines()[-1]
+
+
+def test_the_export_that_a_stopped_machine_advises_names_its_disks(tmp_path):
+    (folder := RingFolder(tmp_path)).data(0).mkdir()
+    assert f"`evoring export --dir {tmp_path}` reads" in str(_stopped(folder))
+    folder.launched.touch()
+    assert f"`evoring export --dir {tmp_path} --data {folder.data(0)}` reads" in str(_stopped(folder))

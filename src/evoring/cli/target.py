@@ -4,6 +4,7 @@ A command takes `run_file: RunFile = None, /, *, target: Target = ANY` and calls
 """
 
 import os
+import shlex
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -207,7 +208,8 @@ def with_operand(first: str | None, second: str | None, name: str) -> tuple[str 
 
 def _stopped(folder: RingFolder) -> Unsure:
     command = "evoring launch" if folder.launched.exists() else f"evoring run --dir {folder.path} --keep-serving"
+    disks = folder.all_data() if folder.launched.exists() or folder.contacts().peers else []  # others lie elsewhere
+    export = shlex.join(["evoring", "export", "--dir", str(folder.path), *["--data"] * bool(disks), *map(str, disks)])
     return Unsure(
-        f"no peer of {folder.path} is running. `{command}` starts them again, "
-        f"and `evoring export --dir {folder.path}` reads their disks"
+        f"no peer of {folder.path} is running. `{command}` starts them again, and `{export}` reads their disks"
     )
