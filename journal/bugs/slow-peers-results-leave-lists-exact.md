@@ -6,7 +6,7 @@
 
 **Cause.** No poll waits for a slow peer, so nobody knew what it held. A peer that was restoring its results answered polls like any other.
 
-**Fix.** Twice a second, a slow peer tells three successors its best overdue result, and they answer for it. A restoring peer counts as unreachable. Waiting for the slow peer again was rejected, since that had left [no list exact](../slow-machines.md).
+**Fix.** Twice a second, a slow peer tells three successors its best overdue result, and they answer for it. A restoring peer counts as unreachable for the 1.5 s after which no rank is exact anyway. Waiting for the slow peer again was rejected, since that had left [no list exact](../slow-machines.md).
 
 **Test.** `tests/peer/test_slow_peers.py`. The second sighting was never reproduced, so that cause comes from reading.
 

@@ -77,7 +77,7 @@ class Findings(Message, frozen=True):
     has_lost_elites: bool = False  # before they had copies, and nothing has outdone them
     grace_used_s: float = 0.0  # by a record that waits. Lists are exact for so much less
     untold: Rank = LOWEST  # a peer whose index differs has not said what it holds from this rank down
-    restoring: bytes = b""  # peers whose saved results are not back yet, so that they count as unreachable
+    restoring: bytes = b""  # peers that count as unreachable, until their outbox is back or is lacked
 
 
 class PollLeaders(Query[Findings], frozen=True):
@@ -391,7 +391,7 @@ class LeaderPoll:
             self._outbox.has_lost_elites(),
             self._outbox.grace_used_s(),
             untold,
-            only_me if self._outbox.restoring_since < math.inf else b"",
+            only_me if now() - OVERDUE_S <= self._outbox.restoring_since < math.inf else b"",
         )
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:
