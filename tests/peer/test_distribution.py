@@ -7,9 +7,14 @@ from msgspec.structs import replace
 from evoring import Array, FunctionProblem
 from evoring.model.generations import Generation, Step, Terms
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
+from evoring.optimize.methods.gradient import Gradient
 from evoring.optimize.methods.strategy import Strategy
 from evoring.peer.rpc.hubs import Hub, usual_hub
 from evoring.proving.faults import Kill, Partition, PowerLoss
+from evoring.proving.sim import world
+from evoring.proving.sim.old_run import OldFolders
+from evoring.proving.sim.stage import Stage
+from tests.peer.fixtures.imports import draw_out, fork
 from tests.peer.fixtures.winner import last_status
 from tests.peer.watched import calm, events, evolving, watch
 
@@ -138,3 +143,25 @@ def test_a_free_function_has_whole_generations_of_cma_es_in_time_and_the_islands
     run = watch(replace(scenario, workload=replace(scenario.workload, cost_s=1e-4)), problem=problem)
     timely = [sum(not each.age for each in some) for some in told]
     assert run.best.fitness <= 1e-6 and np.median(timely) >= 0.9 * 64
+
+
+def test_a_forks_distribution_begins_at_the_best_result_though_the_owner_imports_nothing(monkeypatch):
+    """As with a backup, no peer has a folder of its own. The parts are also slow to read."""
+    look, begin, begun = OldFolders.look, Gradient._begin, []
+
+    def note(method, members, *rest):
+        begun.append(members)
+        return begin(method, members, *rest)
+
+    monkeypatch.setattr(world, "Stage", lambda scenario, _, *rest: Stage(scenario, problem, *rest))  # the old run's too
+    monkeypatch.setattr(OldFolders, "look", lambda source: (look(source)[0], []))
+    monkeypatch.setattr(Gradient, "_begin", note)
+    draw_out(monkeypatch)
+    scenario, stages = replace(fork(3, 2, duration_s=12), settle_s=5.0), []
+    settings = replace(scenario.search.problem, direction="minimize")
+    scenario = replace(scenario, search=replace(scenario.search, problem=settings, stop=StopRules()))
+    problem = FunctionProblem(distance, Array(1200, start=0.0, scale=0.1))
+    problem.use_settings(settings)
+    watch(scenario, lambda stage, _: stages.append(stage), problem=problem, must_pass=False)
+    old_best = min(each.fitness for each in stages[-1].old.results.values() if each.is_settled)
+    assert len(begun) == 2 and begun[1] and begun[1][0].fitness <= old_best < 1.0

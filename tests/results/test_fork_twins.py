@@ -84,3 +84,27 @@ def test_a_restore_takes_the_worse_result_if_a_doubted_one_cannot_be_scored_agai
     reader = Reader(MagicMock(call=AsyncMock(side_effect=lambda work: work())), intake, MagicMock())
     assert asyncio.run(reader._take(part, Item((better.ref, worse.ref), archived=True))) is None
     assert [call.args[0] for call in intake.add.call_args_list] == [better, worse]
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.parametrize(
+    ("old_weights", "weights", "parents", "has_rescore", "is_scored"),
+    [
+        (b"old", b"new", (), True, True),
+        (b"old", b"old", (), True, False),
+        (b"old", b"new", (), False, False),
+        (b"old", b"new", (bytes([1] * 16),), False, True),
+        (b"", b"", (bytes([1] * 16),), True, False),
+    ],
+)
+def test_a_model_is_scored_again_though_the_new_search_has_trained_its_structure(
+    node, is_held, old_weights, weights, parents, has_rescore, is_scored
+):
+    old, scored = result(5.0, old_weights), result(2.0 * node.ctx.sign, old_weights)
+    twin, rescore = seal(ID, b"1", parents, Result(node.ctx.sign, weights)), AsyncMock(return_value=scored)
+    found = Found(Summary(twin.fitness, b"1", {}, parents, None, twin.size), True, [0])
+    node.has_rescore, node.state.outbox.records = has_rescore, {ID: twin} if is_held else {}
+    node.lookup.find_nearby.return_value, node.lookup.fetch = None if is_held else found, AsyncMock(return_value=twin)
+    node.records.verdict = AsyncMock(side_effect=lambda record: record)
+    asyncio.run(Intake(node).add(old, (), True, rescore))
+    assert (rescore.called, node.archived) == (is_scored, [scored] if is_scored else [twin] * is_held)

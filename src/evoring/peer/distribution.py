@@ -70,6 +70,8 @@ class Owner:
         evaluations: Callable[[], int],
     ) -> None:
         """`evaluations()` are the ring's."""
+        self.awaits_a_start = False  # from an import
+        self.start: Record | None = None  # of the first generation, in place of this peer's best
         self._ctx = ctx
         self._scatter = scatter
         self._state = state
@@ -163,7 +165,7 @@ class Owner:
         if self._asked or now() < self._rests_until or self._state.is_importing:
             return False
         if held is None:
-            return True
+            return not self.awaits_a_start
         terms = held.header.terms
         wanted = self._wanted[1] if self._wanted[0] in (None, held) else terms.scores
         return len(self._scores) >= wanted or (terms.due is not None and self._evaluations() >= terms.due)
@@ -179,6 +181,7 @@ class Owner:
         worth_s = math.inf if stop.evaluations or stop.evaluations_per_peer else self._breeder.evaluation_s
         asked = Advance(bool(held), scores, self._sampler.cores, self._evaluations(), seed, worth_s)
         members = state.islands.members(OPEN)[: held.header.terms.members if held else 1]
+        members = [self.start] if self.start and not held else members
         parents = question(asked), *([held.record] if held else []), *members
         self._scores, self._asked = [], (job := state.new_number(), held, given)
         self._unanswered_since, self._sampler.is_advancing = min(self._unanswered_since, now()), True

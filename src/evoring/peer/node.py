@@ -137,6 +137,7 @@ class Node:
         self._wire_the_reports()
         self._wire_the_distribution(scatter, ports.evaluator)
         self._wire_the_contests(ports.evaluator)
+        self.has_rescore = ports.evaluator.rescores
         self.stock = Stock(ctx, scatter, self._named_bundles)
         self.inventories = Inventories(ctx, self.register, self.state, self.replicator, lambda: self.catalogue)
 

@@ -44,6 +44,7 @@ def begin_importing(
     intake.reserve_exactly(reservation(intake, 0.0))
     intake.spawn(importer.keep_the_reservation())
     intake.begin(importer.run)
+    intake.start_the_distribution(importer.sharing.more_will_come)
 
 
 class _Importer:

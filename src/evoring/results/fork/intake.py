@@ -12,7 +12,7 @@ from typing import Literal
 
 from evoring.model.candidate import ID_BYTES
 from evoring.model.elites import order_of
-from evoring.model.errors import Unsure
+from evoring.model.errors import NotFound, Unsure
 from evoring.model.history import size_of
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
@@ -149,6 +149,30 @@ class Intake:
             contest = Contest(nonce=made + seal.repeats, winner=seal.winner, repeats=seal.repeats, evaluations=made)
             self._node.register.merge(RunState(contest=contest))
 
+    def start_the_distribution(self, more_will_come: Callable[[], bool]) -> None:
+        """Holds the first generation back while more will come, and then has it begin at the ring's best result."""
+        if not (owner := (node := self._node).distribution) or node.state.generation:
+            return
+
+        async def start() -> None:
+            while not node.state.generation and (more_will_come() or node.state.is_importing):
+                await asyncio.sleep(LOOK_S)
+            async with contextlib.AsyncExitStack() as held:
+                with contextlib.suppress(NotFound, Unsure):  # it then begins at the best of this peer's island
+                    if node.breeder.sampler.is_the_hub and not node.state.generation:
+                        await node.leader_poll.poll()
+                        if best := node.register.run_state.best:
+                            record = await node.lookup.fetch_found(best.id, await node.lookup.find(best.id))
+                            await held.enter_async_context(at_hand(self.ctx, record))
+                            owner.start = record
+                owner.awaits_a_start = False
+                while owner.start and not node.state.generation:
+                    await asyncio.sleep(LOOK_S)
+                owner.start = None
+
+        owner.awaits_a_start = True
+        self.spawn(start())
+
     async def until_it_opens_or_ends(self) -> None:
         was_open = self.is_open
         await until(self._node.register.listeners, lambda: self.is_open != was_open)
@@ -267,14 +291,18 @@ class Intake:
         """
         node, record = self._node, old
         await self.await_a_turn()
-        found = await node.lookup.find_nearby(old.id) if not homes or rescore else None
+        found, twin = await node.lookup.find_nearby(old.id) if not homes or rescore else None, None
+        if found and rescore and _has_weights(old):
+            twin = self._if_scored_again(old, await node.lookup.fetch(old.id, found.holders))
+            found = found if twin else None
         is_as_good = found and (rescore or found.summary.order(self.ctx.sign) >= order_of(old, self.ctx.sign))
         if old.traits and not rescore and (label := label_of(old, self.ctx.sign)).traits:
             is_as_good = is_as_good and not node.index.lacks_the_elite(label)  # it may be due as a repeat
         if found and is_as_good and not homes and (found.archived or not archived):
             return "known"
         if rescore:  # another peer may have scored it, or this one before a crash
-            scored = self._held(old.id) or (found and await node.lookup.fetch(old.id, found.holders)) or await rescore()
+            scored = self._if_scored_again(old, self._held(old.id)) or twin
+            scored = scored or (found and await node.lookup.fetch(old.id, found.holders)) or await rescore()
             if scored is None:
                 return "failed"
             record = await node.records.verdict(scored)
@@ -387,6 +415,14 @@ class Intake:
         state = self._node.state
         return state.evaluations - state.failures - state.infeasible
 
+    def _if_scored_again(self, old: Record, new: Record | None) -> Record | None:
+        """`new`, unless it may be another model of that structure, which this run's search has trained."""
+        if not (new and _has_weights(old)):
+            return new
+        one, other = old.open(), new.open()
+        is_retrained = self._node.has_rescore and (one.weights, one.bundle) != (other.weights, other.bundle)
+        return None if is_retrained or one.parents != other.parents else new
+
     def _held(self, id: bytes) -> Record | None:
         state = self._node.state
         members = state.islands.records.values() if id in state.islands else ()
@@ -414,3 +450,7 @@ class Intake:
             self._changed.clear()
             await self._changed.wait()
         await replicator.until(lambda: replicator.keeps_up)
+
+
+def _has_weights(record: Record) -> bool:
+    return bool(record.bundle or record.open().weights)

@@ -69,6 +69,12 @@ class Sharing:
             self._looked_at = now() if self.share.have_looked else self._looked_at
             await asyncio.sleep(REPORT_S + ctx.members.size / REPORTS_PER_S)
 
+    def more_will_come(self) -> bool:
+        """Not if the rest of the import has to wait for an operator."""
+        share = self.share
+        has_paused = share.have_looked and (share.hung or not peerset.unpack(share.in_live_reach))
+        return self._intake.is_open and not (has_paused and peerset.unpack(self._intake.imports.read))
+
     def obstacle(self) -> Obstacle:
         """While the import is open."""
         intake, share, fork = self._intake, self.share, self._ctx.run.fork
