@@ -40,6 +40,24 @@ def test_a_noisy_run_shows_its_winner_and_calls_the_rest_single_draws(page, smal
     expect(page.locator("#best-note")).to_contain_text("one draw")
 
 
+def test_a_noisy_runs_winner_has_its_mean_in_the_panel_and_in_the_comparison(page, small):
+    small.api.add("the luckiest", 0.99)
+    winner = small.api.add("the winner", 0.875)
+    small.api.changes = {"winner": views.Winner(winner.id, winner.structure, 0.625, 0.011, 119)}
+    visit(page, small, f"#candidate={winner.id}")
+    expect(page.locator("#panel-body")).to_contain_text("Fitness0.625 ± 0.011, from 119 fresh repeats")
+    expect(page.locator("#panel-body")).to_contain_text("Its best single draw0.875")
+    expect(page.locator("#compare-card input").first).to_have_value(winner.id)
+    expect(page.locator("#compare")).to_contain_text("0.625")
+
+
+def test_the_room_is_used_up_if_the_leaders_lack_some(page, small):
+    small.api.changes = {"leaders": 3, "obstacles": [obstacle("no_room")]}
+    visit(page, small)
+    expect(page.locator("#room")).to_have_text("100%")
+    expect(page.locator("#room-note")).to_contain_text("archived entries use")
+
+
 def test_a_page_that_stays_open_through_a_rescoring_shows_only_new_scores(page):
     old, new, run = FakeApi(peers=12, entries=0), FakeApi(peers=12, entries=0), make_run(12)
     id = old.add("the same", 0.375).id

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from random import Random
+from unittest.mock import MagicMock
 
 import msgspec
 import numpy as np
@@ -13,10 +14,11 @@ from playwright.sync_api import expect
 from evoring.client import dashboard_link
 from evoring.launch.folder import RingFolder
 from evoring.model import views
+from evoring.model.candidate import Origin
 from evoring.model.errors import Unsure
 from evoring.model.sampling import Point, Sample
 from evoring.model.search import ProblemSettings
-from evoring.results.report import Report
+from evoring.results.report import Report, report_of_ring
 from evoring.web.dashboard import Objective, Subject, offline_page
 from tests.web.browser import PHONE, WIDE, chromium, contrasts, needs_chromium, new_page, overflowing
 from tests.web.fakes import FakeApi, make_run, serving
@@ -312,3 +314,21 @@ def test_a_wide_choice_has_its_share_and_a_name_is_said_to_be_left_out(page, tmp
     visit(page, tmp_path, [point(at, each, at % 101 % 2 + 1.7 * each["rate"]) for at, each in enumerate(structures)])
     assert shares(page).keys() == {"net", "rate"}
     expect(page.locator("#importance-note")).to_contain_text("It leaves out tag")
+
+
+def test_a_noisy_runs_report_shows_the_winner_with_its_cost_and_notes(page, tmp_path):
+    origin = Origin(0, 1.0, "code", notes={"model": "large"}, breeding_cost=0.25)
+    entry = views.Entry("ab" * 16, 0.5, True, {"x": 7}, {}, [], origin, [0], cost=0.25, notes=origin.notes)
+    luckiest = replace(entry, id="cd" * 16, fitness=0.125, structure={"x": 3})
+    client = MagicMock(answering_run=make_run, get={each.id: each for each in (entry, luckiest)}.get)
+    client.status.return_value = MagicMock(winner=views.Winner(entry.id, {"x": 7}, 0.75, 0.01, 40))
+    client.status().evaluations, client.status().failures, client.top = (
+        2,
+        0,
+        lambda *_, **__: views.Top([luckiest], 0, 1),
+    )
+    (tmp_path / "report.html").write_bytes(offline_page(report_of_ring(client, False)))
+    page.goto((tmp_path / "report.html").as_uri())
+    expect(page.locator("#compare-card input").first).to_have_value(entry.id)
+    sides = {name: each[0] for name, each in compared(page).items()}
+    assert sides.items() >= {"fitness": "0.75", "x": "7", "cost": "0.25", "notes.model": "large"}.items()

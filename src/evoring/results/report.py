@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from random import Random
 
 import msgspec
@@ -9,12 +10,12 @@ import msgspec
 from evoring.client import Client
 from evoring.model.candidate import Candidate
 from evoring.model.elites import Kind
-from evoring.model.errors import NotFound
+from evoring.model.errors import NotFound, Unsure
 from evoring.model.history import History, Store, catalogue
 from evoring.model.sampling import Point, Sample
 from evoring.model.search import Run
 from evoring.model.views import Elite, Elites, Entry, Winner
-from evoring.results.collect import from_seal
+from evoring.results.collect import from_seal, with_winner_of_seal
 from evoring.results.elites import doubts_about, elites_of
 from evoring.results.history import history_of
 from evoring.results.seal.seal import Sealed
@@ -37,6 +38,7 @@ class Report(msgspec.Struct):
     front: list[Point] = []
     niches: list[Point] = []
     winner: Winner | None = None  # if it comes from repeats
+    winning: list[Point] = []  # its entry, unless that is out of reach
     is_noisy: bool = False
     is_finished: bool = False
     time: float = msgspec.field(default_factory=time.time)
@@ -47,6 +49,7 @@ def report_of_seal(run: Run, source: Sealed) -> Report:
     figures = totals.evaluations, totals.failures, sample_of(source.history()), points_of(collected.candidates[:1])
     report = Report(run.run_id, run.problem.factory, subject_of(run), *figures, collected.notes)
     report.winner, report.is_noisy = source.seal.winner.view() if source.seal.winner else None, run.problem.noisy
+    report.winning = points_of(filter(None, [with_winner_of_seal(collected, run, source).winner]))
     report.is_finished = source.seal.finish is not None
     report.notes += _gaps(history_of(run, source), report)
     return _with_elites(report, lambda kind: elites_of(run, source, kind))
@@ -65,6 +68,8 @@ def report_of_ring(client: Client, partial: bool) -> Report:
     figures = status.evaluations, status.failures, sample, best
     report = Report(run.run_id, run.problem.factory, subject_of(run), *figures, notes)
     report.winner = status.winner if status.winner and status.winner.repeats else None
+    with suppress(NotFound, Unsure):
+        report.winning = points_of([client.get(report.winner.id)] if report.winner else [])
     report.is_noisy, report.is_finished = run.problem.noisy, status.state == "finished"
     report.notes += _gaps(history, report)
     return _with_elites(report, lambda kind: (client.front if kind == "front" else client.niches)(partial=partial))
@@ -93,8 +98,9 @@ def points_of(members: Iterable[Candidate | Elite | Entry]) -> list[Point]:
         figures = each.id, each.fitness, each.objectives, each.niche
         if room_bytes > 0 and each.metrics is not msgspec.UNSET:
             structure = msgspec.Raw(msgspec.json.encode(each.structure))
-            room_bytes -= len(structure) + len(msgspec.json.encode(each.metrics))
-            points.append(Point(*figures, structure, dict(each.metrics)))
+            cost, notes = (0.0, {}) if isinstance(each, Elite) else (each.cost, each.notes)
+            room_bytes -= len(structure) + len(msgspec.json.encode((each.metrics, notes)))
+            points.append(Point(*figures, structure, dict(each.metrics), cost=cost, notes=notes))
         else:
             points.append(Point(*figures))
     return points

@@ -203,7 +203,7 @@ function describeAncestry(entry, entries, generations) {
   ];
 }
 
-function describeCandidate(id, entries, subject, top, generations, saving) {
+function describeCandidate(id, entries, { subject, status }, top, generations, saving) {
   const [entry, { error }] = [entries.known(id), entries.get(id)];
   const notKept = "No peer that answered keeps this candidate. Only the leaders and the archive are kept.";
   if (!entry) return html("p", {}, !error ? "Reading…" : error.status === 404 ? notKept : withCode(`It cannot be read: ${error.message}.`));
@@ -211,9 +211,11 @@ function describeCandidate(id, entries, subject, top, generations, saving) {
   const rank = top?.candidates.findIndex((each) => each.id === id) ?? -1;
   const isArchived = archived || top?.candidates[rank]?.archived;
   const kept = isRow ? "only as a row of the history" : error?.status === 404 ? "no longer" : [isArchived ? "archived for ever" : "while it is among the best", ", on peers ", peerLinks(holders)];
+  const winner = measuredWinner(status)?.id === id && status.winner;
   return [
     facts([
-      objectives.length ? false : ["Fitness", html("b", {}, String(fitness))],
+      winner && ["Fitness", [html("b", {}, significant(winner.mean)), ` ${basisOf(winner)}`]],
+      objectives.length ? false : winner ? ["Its best single draw", String(fitness)] : ["Fitness", [html("b", {}, String(fitness)), isNoisy(status) && ", a single draw"]],
       ...objectives.map((value, at) => [subject.objectives[at].name, html("b", {}, String(value))]),
       niche.length > 0 && ["Niche", niche.join(", ")],
       rank >= 0 && ["Rank", rank + 1],

@@ -23,6 +23,10 @@ function offer(id, options, usual) {
   return chosen;
 }
 
+// A noisy run's winner goes by the mean of its repeats, and not by the draw that its entry has.
+const asWinner = (entry, { id, structure, mean, repeats }) =>
+  ({ id, structure, ...entry, fitness: mean, objectives: entry?.objectives?.length ? entry.objectives.with(0, mean) : undefined, repeats });
+
 class Explorer {
   #data = {};
   #parameters = [];
@@ -54,9 +58,11 @@ class Explorer {
     addEventListener("resize", () => this.#data.subject && this.#draw());
   }
 
-  // Takes `subject`, `sample`, `front`, `niches` and `best`. Nothing is drawn unless one of them is another object.
+  // Takes `subject`, `sample`, `front`, `niches` and `best`; and a `winner` that has had repeats, whose entry `best` then is.
+  // Nothing is drawn unless one of them has changed.
   update(data) {
-    if (["sample", "front", "niches", "best"].every((name) => data[name] === this.#data[name]) && this.#data.subject) return;
+    const isSameWinner = ["id", "mean"].every((name) => data.winner?.[name] === this.#data.winner?.[name]);
+    if (["sample", "front", "niches", "best"].every((name) => data[name] === this.#data[name]) && isSameWinner && this.#data.subject) return;
     if (data.sample !== this.#data.sample) {
       [this.#parameters, this.#importances] = [parametersOf(data.sample?.points ?? [], data.subject.hidden), []];
     }
@@ -77,9 +83,9 @@ class Explorer {
   }
 
   async #pickById(input) {
-    const [typed, { best, front, niches, sample }] = [input.value.trim().toLowerCase(), this.#data];
+    const [typed, { front, niches, sample }] = [input.value.trim().toLowerCase(), this.#data];
     this.#typed.set(input, typed);
-    const points = [best, front, niches, sample?.points].flat().filter(Boolean);
+    const points = [this.#best(), front, niches, sample?.points].flat().filter(Boolean);
     const ids = distinct([...points.map((each) => each.id), ...this.#listedIds(), typed.match(/^[0-9a-f]{32}$/)?.[0]]);
     const [id, rival] = typed.length >= 6 ? ids.filter((each) => each.startsWith(typed)) : [];
     const put = (point) => {
@@ -92,15 +98,21 @@ class Explorer {
     if (found && this.#typed.get(input) === typed && !this.#picked[input.dataset.pick]) put(found);
   }
 
+  #best() {
+    const { best, winner, subject } = this.#data;
+    return winner && (best || subject.objectives.length < 2) ? asWinner(best, winner) : best;
+  }
+
   // Until the reader picks: the best, and the front's other end or a middling result.
   #pair() {
-    const { best, front, sample } = this.#data;
+    const { front, sample } = this.#data;
     const middling = sample?.points.toSorted((one, other) => one.fitness - other.fitness)[sample.points.length >> 1];
-    return [this.#picked[0] ?? front?.[0] ?? best, this.#picked[1] ?? (front?.length > 1 ? front.at(-1) : middling)];
+    return [this.#picked[0] ?? front?.[0] ?? this.#best(), this.#picked[1] ?? (front?.length > 1 ? front.at(-1) : middling)];
   }
 
   #figures(point) {
     const scores = this.#data.subject.objectives.map(({ name }, at) => [name, String(scoreOf(point, at))]);
+    if (point.repeats) scores.splice(1, 0, ["mean of", counted(point.repeats, "fresh repeat")]);
     return point.niche?.length ? [...scores, ["niche", point.niche.join(", ")]] : scores;
   }
 

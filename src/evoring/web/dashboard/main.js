@@ -68,7 +68,7 @@ function render() {
   showFailures(failures, status);
   if (panel.run) show("panel-body", describeRun(overview.value));
   if (panel.peer) show("panel-body", describePeer(panel.peer, members, status));
-  if (panel.candidate) show("panel-body", describeCandidate(panel.candidate, entries, overview.value.subject, leaders.error ? null : leaders.value, panel.generations, panel.saving));
+  if (panel.candidate) show("panel-body", describeCandidate(panel.candidate, entries, overview.value, leaders.error ? null : leaders.value, panel.generations, panel.saving));
 }
 
 // An answer that was on its way during the finish must not undo it.
@@ -146,7 +146,7 @@ async function refreshLeaders(status) {
   if (candidates.length && best.value?.id === id && !isFinal(best, overview.value.status)) best.set(candidates[0], leaders.version);
   if (document.hidden && state !== "finished") return;
   render();
-  await entries.loadSome(candidates.map((each) => each.id));
+  await entries.loadSome([measuredWinner(status) ?? [], candidates].flat().map((each) => each.id));
 }
 
 // It may wait long for peers that are down, so no refresh waits for it.
@@ -181,7 +181,8 @@ function showInsights() {
   });
   byId("explore-stale").hidden = !doubts.some(Boolean);
   show("explore-stale", doubts);
-  explorer.update({ subject, sample: sample.value, front: front.value?.candidates, niches: niches.value?.candidates, best: entries.get(best.value?.id).value });
+  const winner = measuredWinner(status);
+  explorer.update({ subject, sample: sample.value, front: front.value?.candidates, niches: niches.value?.candidates, best: entries.get((winner ?? best.value)?.id).value, winner });
 }
 
 // Whatever goes wrong in the page, it must not go on showing the last verdict, nor stop asking.

@@ -141,7 +141,7 @@ function describePeer(id, members, status) {
       member.failures > 0 && ["Failed", `${count(member.failures)}, and ${percent(member.failing_share)} of the latest`],
       member.version && ["Version", member.version],
       member.code && ["Code", html("code", {}, member.code)],
-      ["Archive room used", percent(member.archive_share)],
+      ["Room for archived entries used", percent(member.archive_share)],
       ["Missing copies", count(member.missing_copies)],
       member.outcome && ["Last start", `${member.outcome}${member.source ? ` from ${SOURCES[member.source]}` : ""}, at ${moment(member.started)}`],
       member.outcome && member.outcome !== "new" && ["It lost", whatWasLost(member)],

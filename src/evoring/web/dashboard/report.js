@@ -13,4 +13,4 @@ show(
 const madeAt = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "long", hourCycle: "h23" }).format(1000 * report.time);
 show("source", `A report of run ${report.run_id}, made on ${madeAt}. The run had ${report.is_finished ? "" : "not "}finished.`);
 show("obstacles", report.notes.map((note) => html("li", { class: "notice degraded" }, withCode(note))));
-new Explorer().update({ ...report, best });
+new Explorer().update({ ...report, best: winner ? report.winning[0] : best });

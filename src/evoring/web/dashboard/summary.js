@@ -98,11 +98,12 @@ function bestFigure(status, { value, time, error }) {
   if (!value) return ["–", "none can be read"];
   if (error) return ["–", `cannot be read now; it was ${significant(isNoisy(status) ? status.winner.mean : value.fitness)} at ${moment(time)}`];
   if (!isNoisy(status)) return [candidateLink(value.id, significant(value.fitness)), aim];
-  const { id, mean, standard_error: spread, repeats } = status.winner;
-  const basis = repeats ? `± ${spread.toPrecision(2)}, from ${counted(repeats, "fresh repeat")}` : "one draw, which may be luck";
-  return [candidateLink(id, significant(mean)), `${basis}; ${aim}`];
+  return [candidateLink(status.winner.id, significant(status.winner.mean)), `${basisOf(status.winner)}; ${aim}`];
 }
 
+const basisOf = ({ standard_error: spread, repeats }) =>
+  repeats ? `± ${spread.toPrecision(2)}, from ${counted(repeats, "fresh repeat")}` : "one draw, which may be luck";
+const measuredWinner = ({ winner }) => (winner?.repeats > 0 ? winner : null);
 const isNoisy = ({ winner }) => Boolean(winner) && (winner.repeats > 0 || winner.standard_error === null);
 
 // Only a member knows of missing copies and of restarts.
@@ -115,6 +116,9 @@ function showFigures(status, best, members, isLive) {
   const failed = `${count(status.failures)} failed${status.infeasible ? `, ${count(status.infeasible)} infeasible` : ""}${status.pruned ? `, ${count(status.pruned)} pruned` : ""}${status.cost ? `; cost ${significant(status.cost)}${status.stop.cost ? ` of ${significant(status.stop.cost)}` : ""}` : ""}`;
   const majority = margin < 0 ? `${count(-margin)} short of a majority` : `a majority survives ${counted(margin, "more failure")}`;
   const fullest = Math.max(0, ...members.map((member) => member.archive_share));
+  const room = status.obstacles.some(({ kind }) => kind === "no_room")
+    ? [percent(1), `of the leaders' part, and archived entries use ${percent(fullest)} of theirs`]
+    : [percent(fullest), "where it is fullest"];
   const missing = status.missing_copies ? `${count(status.missing_copies)} missing` : !status.lost_entries && !status.unfound_entries && !isOutsider(status) && "none missing";
   const copies = [`${status.copies} copies of each`, missing, status.entries_at_risk && `${count(status.entries_at_risk)} in one zone only`, status.under_replicated_s > 5 && `some work has lacked copies for ${duration(status.under_replicated_s)}`, status.unfound_entries && `no copy of ${count(status.unfound_entries)} in reach`, status.lost_entries && `every copy of ${count(status.lost_entries)} lost`].filter(Boolean).join(", ");
   const age = status.counts_age_s === null ? "not counted lately" : `counted ${duration(status.counts_age_s)} ago`;
@@ -131,7 +135,7 @@ function showFigures(status, best, members, isLive) {
     ["evaluations", "Evaluations", count(status.evaluations), isLive && status.state === "running" ? `${failed}; ${age}` : failed],
     ["rate", "Throughput", ...throughput],
     ["up", ...presence],
-    ["room", "Archive room used", percent(fullest), `where it is fullest; ${copies}`],
+    ["room", "Archive room used", room[0], `${room[1]}; ${copies}`],
     ["elapsed", "Run time", duration(status.elapsed_s), !isLive && !isOver ? then : status.state === "running" ? left : status.state],
   ];
   const tile = ([id, name, value, note]) => {
