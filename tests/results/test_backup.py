@@ -2,20 +2,25 @@
 
 import errno
 import itertools
+import json
 import os
 import shutil
+from unittest.mock import MagicMock
 
 import pytest
 from msgspec.structs import replace
 
 from evoring.cli import backup as command
+from evoring.launch import resume
 from evoring.launch.folder import RingFolder
+from evoring.launch.local import LocalRing
 from evoring.model.errors import Conflict, InvalidInput, Unsure
-from evoring.model.search import Fork, ProblemSettings
+from evoring.model.search import Fork, ProblemSettings, StopRules
+from evoring.optimize import outcome
 from evoring.peer.consensus import stored
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
-from evoring.results.backup import folder, writer
+from evoring.results.backup import folder, restoring, writer
 from evoring.results.backup.folder import Backup
 from evoring.results.collect import from_seal
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
@@ -214,3 +219,24 @@ def test_a_restore_that_was_killed_while_it_wrote_a_file_can_be_repeated(tmp_pat
     (drafts := tmp_path / "again/.evoring-abc").mkdir()
     (tmp_path / "again/run.toml").rename(drafts / "run.toml")
     evoring("restore", "backup", "--dir", "again", cwd=tmp_path)
+
+
+@pytest.mark.parametrize("was_edited", [False, True])
+def test_a_restored_run_keeps_the_operators_changes_until_its_own_rules_are_edited(tmp_path, was_edited):
+    run, raised, edited = hill_ring(tmp_path, [ENTRIES]), StopRules(evaluations=400), StopRules(evaluations=200)
+    config = replace(Config.of_roster(1), epoch=2, stop=raised, settings={"problem.timeout_s": 60.0})
+    (tmp_path / "ring" / "peer-0" / f"evoring-v4.peer-0.run-{run.run_id}").touch()
+    with disk(tmp_path, 0) as connection:
+        stored.write(connection, RunState(), config)
+    resume.remember(RingFolder(tmp_path / "ring"), as_written := edited if was_edited else run.stop)
+    evoring("backup", "--dir", "ring", "--out", "backup", cwd=tmp_path)
+    restoring.restore(tmp_path / "backup", again := RingFolder(tmp_path / "again"), None, False)
+    restored = again.load_run()
+    assert (restored.stop, json.loads(restored.fork.settings)) == (raised, config.settings)
+    calls = replace(restored, problem=run.problem)
+    assert outcome.as_configured(again, calls).problem.timeout_s == 60.0
+    ring, client = LocalRing(again, restored, MagicMock(), print), MagicMock()
+    assert not ring._apply(client, as_written, MagicMock(stop=raised)) and not client.mock_calls
+    lowered = StopRules(evaluations=50)
+    assert ring._apply(client, lowered, MagicMock(stop=raised))
+    client.set_stop_rules.assert_called_once_with(lowered, confirm=True)

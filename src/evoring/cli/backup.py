@@ -15,6 +15,7 @@ from evoring.evaluate.checks.state import Tested
 from evoring.evaluate.project import bans, updates, withholding
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.credentials import stored_with_keys
+from evoring.launch import resume
 from evoring.launch.folder import RingFolder
 from evoring.model.baseline import Baseline
 from evoring.model.errors import InvalidInput, Unsure
@@ -46,7 +47,8 @@ def backup(
     gc.set_threshold(YOUNG_OBJECTS)
     run = updates.latest(as_written := beside_disks(target.load_run(run_file), data))
     target = target.bound_to(run)
-    with stopped_source(run, target, data) as source, writing(out, run) as writer:
+    home = RingFolder(Path(path)) if (path := target.dir or run.folder or (data and data[0].parent)) else None
+    with stopped_source(run, target, data) as source, writing(out, resume.with_last_rules(home, run)) as writer:
         for damage in writer.damaged.values():
             warn(f"{damage}, so what it held is copied again, as far as the run still has that")
         if source:

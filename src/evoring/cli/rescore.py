@@ -65,8 +65,7 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
         with target.bound_to(run).connect(run_file, USUAL_WAIT_S) as client:
             status, members = client.status(member=True), client.ring(member=True).members
             run = updates.sharing(run, sorted({each for use in Uptake(client).uses.values() for each in use.folders}))
-            told = resume.told(folder := RingFolder(Path(run.folder)))
-            rules = told.stop if told else run.fork.stop_as_written or run.stop
+            rules = resume.last_rules(folder := RingFolder(Path(run.folder)), run)
             search = load_search(file) if file else replace(run, stop=rules)
             new = _next_run(run, client, status, search, rules, file, top)
         note = _Unfinished.of(members)
@@ -74,7 +73,7 @@ def rescore_ring(run_file: RunFile, target: Target, top: int | None, file: Path 
         write_private(_note_of(replace(new, folder=run.folder)), msgspec.json.encode(note), overwrite=True)
         succession.announce(run, new)
         snapshot.remove_draft(new)
-        if told:
+        if resume.told(folder):
             resume.remember(folder, search.stop)
         run = succession.latest(run)
     note = msgspec.json.decode(_note_of(run).read_bytes(), type=_Unfinished)
@@ -149,7 +148,7 @@ def _successor(folder: RingFolder, fleet: Fleet, listed: set[str], top: int | No
     """Also gives the members that are on no listed host. They follow the signed word, which the hosts then serve."""
     old, file = folder.load_run(), Path(fleet.search_file) if os.path.isfile(fleet.search_file) else None
     with Client(old, folder.contacts().http, patience_s=up.ANSWER_S).bind(old.run_id) as client:
-        status, last_rules = client.status(member=True), (resume.told(folder) or old).stop
+        status, last_rules = client.status(member=True), resume.last_rules(folder, old)
         hosts = {each.address for each in fleet.hosts if each.name in listed}
         joined = _Unfinished.of(each for each in client.ring(member=True).members if each.host not in hosts)
         if joined.addresses:

@@ -242,12 +242,12 @@ def _logs_of(run: Run) -> list[str]:
 
 def conclude(folder: RingFolder, search: Search | None, listed: list[Host]) -> None:
     """The file's stop rules apply when they change, so those of `evoring stop-rules` stand until then."""
-    run, told = folder.load_run(), resume.told(folder)
+    run = folder.load_run()
     with Client(run, folder.contacts().http, patience_s=ANSWER_S) as client:
         if (fleet := recall(folder)).rescoring == run.run_id:
             client.status(member=True)  # the new run has begun
             remember(folder, replace(fleet, rescoring=""))
-        if search and search.stop != (told.stop if told else run.stop):
+        if search and search.stop != resume.last_rules(folder, run):
             client.set_stop_rules(search.stop)
             resume.remember(folder, search.stop)
         with suppress(Unsure):

@@ -115,7 +115,7 @@ class LocalRing:
                 f"lost. Restore the peers' folders, or delete {self._folder.memory} to begin it again from nothing"
             )
         ticket = client.ticket()
-        resume.remember(self._folder, self._run.stop)
+        resume.remember(self._folder, self._applied())
         while True:
             try:
                 with suppress(Unsure), self.connect() as again:
@@ -127,7 +127,7 @@ class LocalRing:
             time.sleep(POLL_S)
 
     def _applied(self) -> StopRules:
-        return told.stop if (told := resume.told(self._folder)) else self._run.stop
+        return resume.last_rules(self._folder, self._run)
 
     def _apply(self, client: Client, stop: StopRules | None, status: Status) -> bool:
         """Whether anything has changed. To have edited the file is taken as confirming it."""
@@ -140,7 +140,7 @@ class LocalRing:
             if status.state == "finished":
                 client.continue_run(msgspec.structs.asdict(stop))
                 self._report("the run had finished, and goes on under its new stop rules")
-            else:
+            elif stop != status.stop:
                 client.set_stop_rules(stop, confirm=True)
                 self._report("the search file's new stop rules now apply; peers that were done stay done")
         except Conflict as error:

@@ -41,6 +41,18 @@ def told(folder: RingFolder) -> Told | None:
         return Told(folder.load_run().stop)
 
 
+def last_rules(folder: RingFolder, run: Run) -> StopRules:
+    """Those of the search file or the call, when last applied. Only others than these replace the ring's."""
+    return known.stop if (known := told(folder)) else run.fork.stop_as_written or run.stop
+
+
+def with_last_rules(folder: RingFolder | None, run: Run) -> Run:
+    """For a backup, so that a restored run can tell whether they have been edited since."""
+    rules = last_rules(folder, run) if folder else run.fork.stop_as_written
+    fork = msgspec.structs.replace(run.fork, stop_as_written=None if rules == run.stop else rules)
+    return msgspec.structs.replace(run, fork=fork)
+
+
 def remember(folder: RingFolder, stop: StopRules) -> None:
     write_private(folder.memory, msgspec.json.encode(Told(stop)), overwrite=True)
 

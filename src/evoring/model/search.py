@@ -242,7 +242,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     backup_evaluations: int = 0  # of the backup that was named. One with fewer is older, and may lack its entries
     drop_below: float | None = None  # results with a lower score in the old run are left out
     settings: str = "{}"  # JSON, as TOML has no null: what `configure` had changed, with which the ring is founded
-    stop_as_written: StopRules | None = None  # the search file's, where `stop` is what `stop-rules` had made of them
+    stop_as_written: StopRules | None = None  # the search file's or the call's, where those are not `stop`
 
     @property
     def imports_a_backup(self) -> bool:

@@ -384,7 +384,7 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
         raise _finished_without_them(folder)
     if mixture := outcome.mixture(folder):
         raise _Changed(f"in {folder.path}, {mixture}", "Give a new dir")
-    if difference := sameness.difference(folder, run, request, _note):
+    if difference := sameness.difference(folder, outcome.as_configured(folder, run), request, _note):
         reason = f"{folder.path} holds the search of another function: {difference}"
         raise _Changed(reason, f"Give a new dir{_VERSION_ADVICE}")
     (folder.path / outcome.DOUBT).unlink(missing_ok=True)

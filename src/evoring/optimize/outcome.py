@@ -308,6 +308,14 @@ def counts(folder: RingFolder) -> tuple[int, int]:
         return source.seal.progress.totals.evaluations, source.seal.progress.totals.failures
 
 
+def as_configured(folder: RingFolder, run: Run) -> Run:
+    """With the settings that `evoring configure` has changed in its ring."""
+    if not (gathered.has_disks(folder) or gathered.backup_to_read(folder)):
+        return run
+    with gathered.source_of(run, folder) as source:
+        return configured(run, source.seal.settings)
+
+
 def _frame(rows: Iterable[dict[str, object]], otherwise: str) -> "pandas.DataFrame":
     """Makes a data frame that keeps the parameters' types.
 

@@ -17,6 +17,7 @@ from evoring.client import Client
 from evoring.evaluate.project import updates
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import agreed_on
+from evoring.launch import resume
 from evoring.launch.folder import RingFolder
 from evoring.migrate.backups import is_of_the_last_finish
 from evoring.model import limits
@@ -63,7 +64,7 @@ def gather(
     """`call` reads the files that `minimize` keeps beside its ring."""
     from evoring.results.backup import taking, writer  # slow to import
 
-    with writer.writing(folder.gathered, updates.latest(folder.load_run())) as backup:
+    with writer.writing(folder.gathered, resume.with_last_rules(folder, updates.latest(folder.load_run()))) as backup:
         seal, lacks = taking.from_ring(client, backup, PATIENCE_S, report)
         backup.add_call(call())
         if seal.finish is None:  # a client has just continued the run

@@ -109,9 +109,11 @@ def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
     fresh, made = create_run(old, peers, old.identity), seal.progress
     until_ms = max((order_of(name)[0] for name in seal.history), default=0)
     restores = Restored(astuple(made.totals), made.elapsed_s, until_ms)
+    stop, as_written = old.stop if seal.stop is None else seal.stop, old.fork.stop_as_written or old.stop
+    settings = {name: each for name, each in seal.settings.items() if not name.startswith("fork.")}
     return replace(
         configured(old, seal.settings),
-        stop=old.stop if seal.stop is None else seal.stop,
+        stop=stop,
         contacts=Contacts(),
         fork=Fork(
             old.run_id,
@@ -122,6 +124,8 @@ def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
             niches=old.problem.niches,
             steps=old.problem.steps,
             backup_evaluations=made.totals.evaluations,
+            settings=msgspec.json.encode(settings).decode(),
+            stop_as_written=None if as_written == stop else as_written,
         ),
         **{name: getattr(fresh, name) for name in ("run_id", "secret", "api_token", "certificate", "peers")},
     )
