@@ -19,7 +19,7 @@ Four pieces of code chose files to send: the snapshot, a `Command`'s template, a
 
 `Snapshot.left_out` could not serve in place of `withheld`: it has no reasons, and a file that an update has ignored is not in the run file's `ignore`.
 
-Packages from an index are sent whole, since their tests hold sample keys. One that pip has installed from the project follows the project's snapshot, as its copies have lost their modes.
+Packages from an index are sent whole, since their tests hold sample keys. One that pip has installed from a folder is judged by its files there, or by the snapshot if that folder is in the project, as its copies have lost their modes. One from a wheel's file is sent whole.
 
 ## What no design can do
 

@@ -10,6 +10,8 @@
 
 **What failed.** A template outside the working folder was first judged as if it lay inside, like a module from elsewhere. The `ignore` that the refusal advised then did not reach it, which the test showed by following the advice.
 
+A second model found three more holes in the packages. Two private modules outvoted a package's one open module, so `__init__.py` is now the yardstick. A package that pip had installed from beside the project was sent whole. Linked folders and hidden files were dropped unnamed, and now follow the snapshot's rules.
+
 **Test.** `tests/host/test_outgoing.py` plants twelve kinds of secret for each sender.
 
 **Cost.** `up` reads each input of up to 256 MB once more. Inputs with such a file are refused.

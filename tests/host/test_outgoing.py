@@ -201,15 +201,33 @@ def test_the_packages_of_a_fleet_have_none(home, tmp_path, monkeypatch):
     assert list(build_of(run, "lablib", "tokens", "own_keys", "own_vault")) == [f"{build.SITE}/lablib/__init__.py"]
 
 
-def test_an_installed_copy_of_the_project_has_none(home, tmp_path, monkeypatch):
-    plant(home / "src/lablib", "tokens.py", "private.dat")
-    put(home / "src/lablib/__init__.py")
-    names = ["lablib/__init__.py", "lablib/tokens.py", "lablib/private.dat", "lablib/__pycache__/tokens.pyc"]
+def test_a_package_is_sent_with_its_links_and_hidden_files_but_without_its_private_modules(home, tmp_path, monkeypatch):
+    for name in ("__init__.py", ".limits", "../../tables/steel", ".git/HEAD", "a_login.py", "b_login.py"):
+        put(tmp_path / "lib/lablib" / name)
+    for each in tmp_path.glob("lib/lablib/*_login.py"):
+        each.chmod(0o600)
+    (tmp_path / "lib/lablib/tables").symlink_to(tmp_path / "tables")
+    monkeypatch.syspath_prepend(tmp_path / "lib")
+    sent = build_of(snapshot.with_snapshot(run_of(home)), "lablib")
+    assert {name.partition("lablib/")[2] for name in sent} == {"__init__.py", ".limits", "tables/steel"}
+
+
+@pytest.mark.parametrize("source", ["project", "lib"])
+def test_an_installed_copy_of_the_users_code_has_none(home, tmp_path, monkeypatch, source):
+    plant(tmp_path / source / "src/lablib", "tokens.py", "private.dat", ".env")
+    put(tmp_path / source / "src/lablib/__init__.py")
+    names = [
+        "lablib/__init__.py",
+        "lablib/tokens.py",
+        "lablib/private.dat",
+        "lablib/.env",
+        "lablib/__pycache__/tokens.pyc",
+    ]
     for name in names:
         put(tmp_path / "site" / name, b"" if "init" in name else MARK)
     put((info := tmp_path / "site/lablib-1.dist-info") / "METADATA", b"Name: lablib\nVersion: 1\n")
     put(info / "RECORD", "".join(f"{name},,\n" for name in names).encode())
-    put(info / "direct_url.json", json.dumps({"url": home.as_uri(), "dir_info": {}}).encode())
+    put(info / "direct_url.json", json.dumps({"url": (tmp_path / source).as_uri(), "dir_info": {}}).encode())
     monkeypatch.syspath_prepend(tmp_path / "site")
     run = snapshot.with_snapshot(run_of(home, ignore=IGNORE))
     assert list(build_of(run, lablib="lablib==1")) == [f"{build.SITE}/lablib/__init__.py"]

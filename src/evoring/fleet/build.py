@@ -18,10 +18,12 @@ from urllib.parse import unquote, urlsplit
 
 from msgspec.structs import replace
 
-from evoring.evaluate.project.contents import digest
+from evoring.evaluate.project.contents import digest, walk
 from evoring.evaluate.project.outgoing import how_to_send, in_words
 from evoring.evaluate.project.packages import imports_of
 from evoring.evaluate.project.plan import ADDED
+from evoring.evaluate.project.privacy import plain_name
+from evoring.evaluate.project.selection import is_clutter
 from evoring.evaluate.project.snapshot import input_files
 from evoring.evaluate.project.withholding import staying_now
 from evoring.model.errors import InvalidInput
@@ -102,10 +104,15 @@ def _installed(distribution: metadata.Distribution) -> Iterator[tuple[str, Path]
 
 
 def _without_what_stays(run: Run, distribution: metadata.Distribution, files: Files) -> Files:
-    """`pip install .` copies the project's files, which so lose their places and their modes."""
+    """`pip install FOLDER` copies the user's files, which so lose their places and their modes."""
     source = json.loads(distribution.read_text("direct_url.json") or "{}").get("url", "")
     folder, home = Path(unquote(urlsplit(source).path)).resolve(), Path(run.problem.path_of(".")).resolve()
-    if not (run.project.left_out and source and (folder.is_relative_to(home) or home.is_relative_to(folder))):
+    if not (source.startswith("file:") and folder.is_dir()) or distribution.name == "evoring":
+        return files
+    if not (run.problem.has_project and folder.is_relative_to(home)):  # there the snapshot has decided
+        code = {name: path for name, path in files.items() if name.startswith(SITE) and ".dist-info/" not in name}
+        files = {name: files[name] for name in files.keys() - code} | _sendable(run, code, folder)
+    if not (folder.is_relative_to(home) or home.is_relative_to(folder)):
         return files
     left_out, sent = _endings(run.project.left_out), _endings(run.project.files)
 
@@ -127,28 +134,34 @@ def _of_module(module: str) -> Iterator[tuple[str, Path]]:
         return
     if spec and spec.submodule_search_locations:
         for top in map(Path, spec.submodule_search_locations):
-            for path in filter(Path.is_file, top.rglob("*")):
-                name = f"{module}/{path.relative_to(top)}"
-                is_other_bytecode = "/__pycache__/" in name and not name.endswith(
-                    f".{sys.implementation.cache_tag}.pyc"
-                )
-                if not ("/." in name or is_other_bytecode):
-                    yield f"{SITE}/{name}", path
+            for path in filter(Path.is_file, map(Path, walk(str(top), _is_no_part_of_a_package))):
+                yield f"{SITE}/{module}/{path.relative_to(top)}", path
     elif spec and spec.has_location and spec.origin:
         yield f"{SITE}/{Path(spec.origin).name}", Path(spec.origin)
 
 
-def _sendable(run: Run, files: Files) -> Files:
-    """Of one of the user's own packages. Bytecode may be that of a module which stays."""
+def _is_no_part_of_a_package(path: str) -> bool:
+    if os.path.basename(os.path.dirname(path)) == "__pycache__":
+        return not path.endswith(f".{sys.implementation.cache_tag}.pyc")
+    return not path.endswith("/__pycache__") and (is_clutter(path) or os.path.exists(f"{path}/pyvenv.cfg"))
+
+
+def _sendable(run: Run, files: Files, source: Path | None = None) -> Files:
+    """Of one of the user's own packages, perhaps installed from `source`. Bytecode may be of a module that stays."""
     named = {
         f"{ADDED}modules/{name.removeprefix(f'{SITE}/')}": name
         for name, path in files.items()
         if "/__pycache__/" not in name and path.is_file()
     }
-    paths = {name: files[each] for name, each in named.items()}
+    paths = copies = {name: files[each] for name, each in named.items()}
+    if source:
+        tops = {name: source / "src" if (source / "src" / plain_name(name)).exists() else source for name in named}
+        paths = {name: top / plain_name(name) for name, top in tops.items()}
     home = Path(run.problem.path_of(".")) if run.problem.has_project else Path(os.devnull)
-    modules = (path for name, path in paths.items() if name.endswith(".py") and name.count("/") > 1)
-    reasons = staying_now(run, paths, [str(each) for each in modules if not each.is_relative_to(home)])
+    modules = [name for name in paths if name.endswith(".py") and name.count("/") > 1]
+    modules = [name for name in modules if name.split("/", 2)[2] == "__init__.py"] or modules  # of the usual mode
+    code = [str(paths[name]) for name in modules if not paths[name].is_relative_to(home)]
+    reasons = staying_now(run, paths, code, copies)
     if reasons:
         warn(f"the hosts are not sent {in_words(reasons.values())}.{how_to_send(reasons.values())}")
     return {each: files[each] for name, each in named.items() if name not in reasons}

@@ -44,14 +44,16 @@ def require_sendable(run: Run, names: Iterable[str] | None = None) -> None:
     require_unbanned(run, names)
 
 
-def staying_now(run: Run, files: Mapping[str, Path], code: Collection[str] = ()) -> dict[str, Reason]:
+def staying_now(
+    run: Run, files: Mapping[str, Path], code: Collection[str] = (), copies: Mapping[str, Path] | None = None
+) -> dict[str, Reason]:
     """Of files that are not in the snapshot, by the search file as it is now. Raises InvalidInput."""
     if not files:
         return {}
     pinned = _files_of(updates.latest(run))
     later = likeliest_searches(run, pinned) if run.problem.directory else []
     ignore = (*run.problem.ignore, *(pattern for each in later for pattern in each.ignore))
-    return staying(replace(run.problem, ignore=ignore), files, code or pinned, Credentials([run], ()))
+    return staying(replace(run.problem, ignore=ignore), files, code or pinned, Credentials([run], ()), copies)
 
 
 def require_unbanned(run: Run, names: Iterable[str]) -> None:
