@@ -11,3 +11,5 @@
 **Test.** `test_a_drain_does_not_take_the_last_copies_outside_a_machine` and `test_status_misses_the_copies_that_are_all_on_one_machine` in `tests/peer/test_machines_as_domains.py`.
 
 **Cost.** Such a drain lasts until the other machine is back, is retired, or is replaced. A peer with notice waits for most of its time, and then goes.
+
+**Tried and failed.** The leaver first waited for any usual holder outside. A model that tested the fix hung a drain with that: a peer that is passed over as slow is offered nothing, and so never confirms. A leaver now waits only for a holder that it asks, or that is down (`test_a_drain_does_not_wait_for_a_slow_peer_that_is_offered_nothing`).

@@ -9,7 +9,7 @@ from evoring.model.search import ArchiveSettings
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.members import MemberState
 from evoring.peer.ports import History
-from evoring.proving.faults import Drain, FullDisk, Kill, PowerLoss
+from evoring.proving.faults import Drain, FullDisk, Kill, PowerLoss, SlowDisk
 from evoring.proving.generate import generate
 from evoring.proving.history import Call, Evaluation
 from evoring.proving.uneven import FIRST_UNEVEN_SEED
@@ -112,3 +112,17 @@ def test_a_random_scenario_that_loses_its_wide_machine_beside_a_full_one_loses_o
         made = sum(each.peer == peer and each.end < lost_at - 15 for each in run.history.all(Evaluation))
         assert events(run, "restart", peer)[1].fields["evaluations"] >= made > 0
     assert not any(call.lost_entries for call in run.history.all(Call))
+
+
+def test_a_drain_does_not_wait_for_a_slow_peer_that_is_offered_nothing():
+    """The wide machine has too many of the peers for an entry to need another, so the slow peer stands in for none."""
+
+    async def script(stage, machines):
+        await asyncio.sleep(3)
+        assert await submit_all(machines, poor(24)) == {"Acknowledged": 24}
+
+    faults = SlowDisk(at_s=12, for_s=58, victims=(6,), sync_s=5), Drain(at_s=28, victims=(7,))
+    archive, work = ArchiveSettings(size=5, copies=2), replace(QUICK, cost_s=2.0)
+    scenario = calm(8, ISLANDS, archive, workload=work, warm_up=0, duration_s=70, faults=faults)
+    run, _ = follow(replace(scenario, ring=replace(scenario.ring, hosts=(6, 1, 1))), script, Inheriting())
+    assert events(run, "slow", 6)[0].time < 28 and [each.time < 70 for each in events(run, "left")] == [True]

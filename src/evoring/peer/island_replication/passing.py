@@ -8,7 +8,7 @@ from evoring.peer.island_replication.manifest import Manifest, Session
 from evoring.peer.island_replication.messages import AskHeirs, Whole
 from evoring.peer.island_replication.precedence import DRAINED_COPIES, SAFE_COPIES, awaits_a_third_copy, urgent_holders
 from evoring.peer.membership.holders import Rule
-from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.replication.keeper import Keeper
 from evoring.peer.replication.offers import ASK_S, Offers
 
@@ -72,11 +72,11 @@ class PassedOn(Keeper[Copy, None]):
         members, others = self._ctx.members, self._others(key)
         current = [peer for peer in others if self._is_current(key, peer)]
         owner = [key[0]] * self._is_with_its_owner(key)
-        willing = {*owner, *others} - self._unable(key)
+        unable, rule = self._unable(key), self._rule(key)
         sees_to_its_own = members.is_alive(key[0]) and not members.stays(key[0])
         if awaits_a_third_copy(self._ctx) and not sees_to_its_own:
-            enough = max(enough, min(DRAINED_COPIES - len(owner), len(willing - {key[0]})))
-        return len(current) >= enough and members.may_leave_to([*owner, *current], willing, self._rule(key), heirs)
+            enough = max(enough, min(DRAINED_COPIES - len(owner), len({*others} - unable - {key[0]})))
+        return len(current) >= enough and members.may_leave_to(owner + current, owner + others, unable, rule, heirs)
 
     def _others(self, key: Copy) -> list[int]:
         """A leaver also counts on the earlier holders that stay, so that no change of members undoes its work."""
@@ -105,5 +105,5 @@ class PassedOn(Keeper[Copy, None]):
         if self._ctx.members.stays(self._ctx.me) or peer in having or peer in self._urgent(key):
             return True
         asked = set(self._others(key)).intersection([*having, *self._urgent(key)]) - self._unable(key)
-        is_short = not self._is_handed_over(key, SAFE_COPIES - self._is_with_its_owner(key), NOBODY)
+        is_short = not self._is_handed_over(key, SAFE_COPIES - self._is_with_its_owner(key), self._ctx.config.staying)
         return is_short and not self._follows_its_owner(key) and all(self._is_current(key, each) for each in asked)

@@ -365,11 +365,12 @@ class Replicator:
             peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
         ]
         members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
-        willing = [peer for peer in self._placed() if peer not in self._refusing]
+        placed = self._placed()
+        willing = [peer for peer in placed if peer not in self._refusing]
         rule, enough = members.islands_rule(members.me), min(SAFE_COPIES, len(heirs))
         if awaits_a_third_copy(self._ctx):
             enough = max(enough, min(DRAINED_COPIES, sum(map(members.stays, filter(members.is_prompt, willing)))))
-        return len(holders) >= enough and members.may_leave_to(holders, willing, rule, heirs)
+        return len(holders) >= enough and members.may_leave_to(holders, placed, self._refusing, rule, heirs)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         """Serves the version that this holder is being offered, but no members that have died long since.

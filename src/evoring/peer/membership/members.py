@@ -308,9 +308,16 @@ class Members:
         could_be_on_two = share_a_machine(having) and not share_a_machine({*having, *able})
         return self.span_two_zones(having, able) and not could_be_on_two
 
-    def may_leave_to(self, having: Collection[int], willing: Collection[int], rule: Rule, heirs: PeerSet) -> bool:
-        """Whether the copies are apart without this peer's. The last one outside a domain also waits for the absent."""
-        awaited = [peer for peer in self._holders.usual(rule)[: rule.copies] if peer in heirs]
+    def may_leave_to(
+        self, having: Collection[int], asked: Collection[int], unable: Container[int], rule: Rule, heirs: PeerSet
+    ) -> bool:
+        """Whether the copies are apart without this peer's.
+
+        The last one outside a domain also waits for a usual holder that is down or unable. One that is passed over is
+        not asked, and would never confirm.
+        """
+        willing, usual = [peer for peer in asked if peer not in unable], self._holders.usual(rule)[: rule.copies]
+        awaited = [peer for peer in usual if peer in heirs and (peer in asked or not self.is_alive(peer))]
         return self.are_apart(having, [*willing, *(() if self.are_apart(having, [*having, self.me]) else awaited)])
 
     def is_apart(self, peer: int) -> bool:

@@ -117,10 +117,9 @@ class Keeper(Generic[Key, Version]):
     def _is_handed_over(self, key: Key, enough: int, heirs: PeerSet) -> bool:
         others, rule = self._others(key), self._rule(key)
         current = [peer for peer in others if self._is_current(key, peer)]
-        willing = set(others) - self._unable(key)
         if len(current) < enough or rule is None:
             return False
-        return enough == 1 or self._ctx.members.may_leave_to(current, willing, rule, heirs)
+        return enough == 1 or self._ctx.members.may_leave_to(current, others, self._unable(key), rule, heirs)
 
     def _enough(self, key: Key, heirs: PeerSet) -> int:
         rule = self._rule(key)
