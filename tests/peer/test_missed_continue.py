@@ -29,7 +29,7 @@ def test_a_watch_that_has_seen_the_run_go_on_does_not_end_at_it(monkeypatch):
         return SimpleNamespace(state=state, epoch=epoch, peer=0)
 
     @contextmanager
-    def connect(*_):
+    def connect(*_, **__):
         yield SimpleNamespace(status=answer, ring=lambda: SimpleNamespace(members=[]))
 
     monkeypatch.setattr(Target, "connect", connect)
