@@ -226,6 +226,7 @@ class Health:
         """It is down or no member, so its timeouts were no losses."""
         self._forget_its_answers(peer)
         self._datagrams_s.pop(peer, None)
+        self._payloads.pop(peer, None)
 
     def _forget_its_answers(self, peer: int) -> None:
         for table in (self._timeouts, self._answered_at, self._round_trips, self._last_two_s, self._least_s):
