@@ -67,6 +67,7 @@ def read(text, **where):
         "epoch,Cd\ninit,9\n1,7\n2,2.39\n",
         "epoch Cd Cl\ninit 9 1\n1 2.39 1\n",
         "time,Cd\ns,N\n1,9\n2,2.39\n",
+        "Cd: 9\nacc: 0.2 / Cd: 2.39\n",
         "Trial 1 Cd = 9\nTrial 2 Cd = 2.39\n",
         "time: 1.2s Cd: 9\ntime: 1.3s Cd: 2.39\n",
         "acc: 10% Cd: 9\nacc: 20% Cd: 2.39\n",

@@ -128,6 +128,7 @@ class _Text:
     def _in_a_line(self, at: int, label: re.Match[str], brace: _Brace) -> Mention | None:
         line = self._lines[at]
         before = line[max(0, label.start() - _LOOK_BACK) : label.start()]
+        before = re.sub(r".*[:=] ?[-+.]?\d\S* +/ +\Z", "", before) if " / " in before else before  # "acc: 1 / Cd: 2"
         if _OPERAND.search(before):
             return None
         if not (value := self._assigned.match(line, label.end())):
