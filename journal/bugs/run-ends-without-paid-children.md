@@ -10,4 +10,6 @@
 
 **Test.** Three in `tests/peer/test_paid_work.py`. The test of the retirement first passed without the fix, twice: the simulated model notes an evaluation when it begins, and a victim with calls under way leaves budget for the others.
 
+**What the fix broke.** A model that tested it broke one machine for good while that had two paid children. A peer passed structures on only after eight vain tries, for which no budget was left, so the run never ended. A peer that fails its own test evaluation now passes paid children on at once. The last test of that file shows it.
+
 **Cost.** A run whose evaluations fail for good at that point waits until it is stopped, as one with a budget of evaluations does.

@@ -1,6 +1,7 @@
 """Whatever happens, `stop.cost` holds, the bill is counted once, and every paid child is evaluated."""
 
 import asyncio
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -16,8 +17,10 @@ from evoring.peer.search.retries import KEPT_BYTES, UNCOUNTED, Retries
 from evoring.peer.waiting import now
 from evoring.proving.faults import Flood, Kill, Leave, Retire, SlowDisk
 from evoring.proving.history import Evaluation
+from evoring.proving.sim.evaluator import Evaluator
+from tests.peer.fixtures import breeders
 from tests.peer.fixtures.breeders import Model, play
-from tests.peer.watched import events
+from tests.peer.watched import events, watch
 
 
 def test_submits_do_not_overrun_the_cost():
@@ -99,3 +102,29 @@ def test_a_ring_says_so_once_every_call_has_long_been_refused(refused, is_said):
 
     play(Model(refused=refused), replace(StopRules(), duration_s=100), 105, peers=1, breeders=4, look=look)
     assert any("has been refused" in each and "RateLimited" in each for each in said) == is_said
+
+
+def test_a_machine_that_breaks_at_the_end_of_the_budget_passes_its_paid_children_on(monkeypatch):
+    model, on_results, works, counted, broken = Model(), Outcomes.on_results, Evaluator.works, set(), []
+
+    def fail_at_one_peer(outcomes, outputs):
+        for output in outputs:
+            children = [outcomes._evaluations.child(job) for job in output.jobs]
+            if len(model.bill) == 6 and not broken and children[0].receipt and outcomes._failures._has_worked_here:
+                broken.append(outcomes._passing_on._evaluator)
+            if outcomes._passing_on._evaluator in broken:
+                for job in output.jobs:
+                    outcomes.on_failure(Failed(job, "ConnectionRefusedError", "", 0.1, began=False))
+            else:
+                counted.update(child.structure for child in children)
+                on_results(outcomes, [output])
+
+    async def works_unless_broken(evaluator):
+        return evaluator not in broken and await works(evaluator)
+
+    monkeypatch.setattr(Outcomes, "on_results", fail_at_one_peer)
+    monkeypatch.setattr(Evaluator, "works", works_unless_broken)
+    monkeypatch.setattr(breeders, "watch", partial(watch, must_pass=False))  # the checker sees those tries succeed
+    run, _ = play(model, StopRules(cost=6), 90, peers=3, breeders=1, slots=1)
+    assert broken and {event.fields["reason"] for event in events(run, "done")} == {"the ring has spent its cost of 6"}
+    assert model.new <= {int(each[1:].split(b",")[0]) for each in counted}

@@ -87,7 +87,7 @@ class Breeder:
         self._outcomes = Outcomes(
             ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration, calls
         )
-        self.gains, self._outcomes.has_only_retries = self._outcomes.gains, self._has_only_retries
+        self.gains, self._outcomes.has_only_paid_retries = self._outcomes.gains, self._has_only_paid_retries
         self.weights = Weights(
             ctx, evaluator, state, replicator.holders, self._take, self._held_back_share, lambda: self.begun
         )
@@ -196,8 +196,8 @@ class Breeder:
         """Those that `stop.cost` does not cover hold up no child, since that may be paid for already."""
         return bool(self.submits.waiting) and self.affords_a_submit()
 
-    def _has_only_retries(self) -> bool:
-        return self._repeats.stuck or (bool(self._state.to_retry.paid) and self.affordable() <= 0)
+    def _has_only_paid_retries(self) -> bool:
+        return bool(self._state.to_retry.paid) and self.affordable() <= 0
 
     def _takes_work(self) -> bool:
         return self._is_running and not self._is_paused and self._allowance() > 0
@@ -356,8 +356,8 @@ class Breeder:
     def _order_retries(self, room: float) -> list[Job]:
         """Each has an order to itself, as it may well fail again."""
         state, failures = self._state, self.failures
-        if not self._evaluating and self._has_only_retries():
-            failures.retry(self._evaluator.works)
+        if not self._evaluating and (self._repeats.stuck or self._has_only_paid_retries()):
+            failures.retry(self._passing_on.works_or_passes_on)
         if self._pace.batch and not failures.due:
             return []
         orders = self._order_evaluations(0) if self._pace.batch else []

@@ -48,7 +48,7 @@ class Outcomes:
         self._passing_on = passing_on
         self._migration = migration
         self.gains = Gains(state, ctx.sign)
-        self.has_only_retries: Callable[[], bool] = lambda: False
+        self.has_only_paid_retries: Callable[[], bool] = lambda: False
         self._calls = calls
 
     def on_results(self, outputs: Iterable[Evaluated]) -> None:
@@ -128,7 +128,7 @@ class Outcomes:
         else:
             return
         id = order.ids[failure.job - order.job]
-        is_stuck = self.has_only_retries() and not self._passing_on.others_may_work
+        is_stuck = (self._repeats.stuck and not self._passing_on.others_may_work) or self.has_only_paid_retries()
         failure = failures.with_patience(id, failure, child is not None, is_stuck)
         if was_made := failure.began and failure.error not in (WITHDRAWN, f"Infeasible: {OUTSIDE}"):
             state.count_failure(failure)

@@ -78,7 +78,17 @@ class PassingOn:
             self._state.inherited.append(child)
         if self._failures.are_many:
             self._evaluator.withdraw()  # or the queue would keep a part of the budget from peers that can use it
-        if self._failures.is_in_trouble and not self._is_passing_on:
+        if self._failures.is_in_trouble:
+            self._begin_to_pass_on()
+
+    async def works_or_passes_on(self) -> bool:
+        """Whether this machine evaluates. At the end of `stop.cost` it has too few tries left to show its trouble."""
+        if not (works := await self._evaluator.works()) and self._state.to_retry.paid:
+            self._begin_to_pass_on()
+        return works
+
+    def _begin_to_pass_on(self) -> None:
+        if not self._is_passing_on:
             self._is_passing_on = True
             self._ctx.spawn(self._pass_on())
 
