@@ -19,7 +19,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Bundles in the protocols](bundles-in-the-protocols.md) | A copy counts with its bytes; turns by deadline; one look for garbage |
 | | [Heavy waves](heavy-waves.md) | A few heirs' downlinks are the limit; a leaver picks the least busy, and only the ring's leading lineages keep their weights |
 | | [Leaving with two copies](leaving-with-two-copies.md) | One rule for every leaver; offers to stand-ins are withdrawn |
-| | [Shared syncs](shared-syncs.md) | A bundle's syncs run side by side; beyond 256 bundles, one sync of the file system |
+| | [Shared syncs](shared-syncs.md) | A bundle's syncs run side by side, and only its own files are synced |
+| | [A machine is a failure domain](machines-as-domains.md) | One function says whether copies are apart |
 | | [One scheduler for each link](one-scheduler.md) | Batches and bundles share one table and one speed; deadlines alone let copies grow 44 s old |
 | | [Slow machines](slow-machines.md) | A peer that is far slower than the rest says so, and comes last for every job |
 | | [Goodput in `status`](goodput-in-status.md) | Each row carries its peer's sums, scaled to what a restart restored |
@@ -129,7 +130,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The known faults of 0.4.0](known-faults.md) | What became of each, and where the documents disagree |
 | | [Leads](leads.md) | What came of the faults that were seen only once, or only read |
 | | [Scenarios that could not fail](harder-scenarios.md) | Wide peers, long evaluations, finite spaces and wrong machines, and what they found |
-| | [The simulator](simulator.md) | Our own event loop |
+| | [The simulator](simulator.md), [its links](simulated-links.md) | Our own event loop; CUBIC's window, calibrated against real sockets |
+| | [CI on eight cores](ci-on-eight-cores.md) | Simulations take what the other tests leave; the dearest need a large machine |
 | | [The checker](checker.md) | Excusing no more than the promises do |
 | | [Proving the loss of a zone](falcon.md) | Zones come from the scenario, and excuse nothing; `falcon`'s figures |
 | | [0.4.0 on many machines](release-on-many-machines.md) | `falcon` with a real third lost, and `kestrel` on 600 cores |
@@ -176,6 +178,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [One search, however it is spread](one-search.md) | Results and rungs swapped along a tree; a shared folder alone did not help, fresh children did |
 | | [Breeding from fronts and niches](breeding-from-fronts.md) | One island in the order of NSGA-II; a model picks the trial that adds the most hypervolume |
 | | [The Python API](python-api.md), [the caller's function](the-callers-function.md), [its operators](operators.md), [CMA-ES](cma-es.md), [arrays](arrays.md), [batches](batches.md), [budgets of time](budgets-of-time.md), [one distribution](one-distribution.md) | A launcher process; fork first, ship if that fails; a surrogate that needs no state |
+| | [Reading a program's result](reading-results.md), [what leaves a machine](what-leaves-a-machine.md), [the layout of arrays](layout-of-arrays.md) | Parsers, and a refusal where there are two readings; one function for every path; arrays by name |
 | | [A program as the fitness](commands.md) | An isolated copy, a template that is read once, and the worker's own process group |
 | | [Long evaluations](long-evaluations.md), [failed kernels](failed-kernels.md) | Shared words and a shared folder; a model of the rungs; a race that is still lost |
 | | [Editing a search](editing-a-search.md) | Points and earlier results enter as a fork's do |

@@ -487,3 +487,17 @@ Those from 830100000 on had `--peers 4-14`. They ran on these commits: 280 on `e
 
 `test_so_it_does_with_small_results_whose_writes_are_hedged` failed once, with a copy 18 s old, and passed again after unrelated changes had shifted the random stream. Its link carries 35 KB/s, a seventh of what the guarantees ask for.
 Over seeds 0 to 14 the oldest copy exceeded 15 s three times, on the same seeds both before the scheduler and with it: 38, 18 and 17 s, and 45, 19 and 19 s. So this is no regression, but the test passes by its seed.
+
+## On narrow and long links
+
+A model that tested the limits found the first three on real processes of 0.6.0, with one shaped uplink for each zone. They wait for a flow control that counts all that a peer sends. The causes come from reading, and fit the counts of bytes.
+
+| Trigger | What is lost with the zone | Cause |
+|---|---|---|
+| CMA-ES over 100 floats, and the uplink of the zone that updates it slows to 1.5 Mbit/s | 26 to 30 s of islands, and rows of up to 33 s | `peer/distribution.py` broadcasts the whole state with no credit or priority |
+| Structures of 25 KB, 32 evaluators of 8 s, and a constant 3 Mbit/s | Rows of 54 and 67 s, and once 61 s of islands | Every delta has the structures of all waiting children: 34 MB for 1.9 MB of results ([test](../tests/known_issues/test_narrow_uplinks.py)) |
+| Rows of 4 KB, evaluations of 50 ms, and a constant 2 Mbit/s | Rows of 17 to 29 s, while `under_replicated_s` is 0 to 3 | The history has no admission, and the lowest priority. The simulator copies no rows, so it cannot show this |
+| Starved peers in three zones. One zone is cut off, and is lost 22 s after the heal | 99 evaluations and 12 leaders of 37 to 48 s | Not traced. [Batches no longer shrink](bugs/batches-shrink-for-a-long-round-trip.md), and that did not mend it |
+| `far-zone`: 200 ms and 1% of loss on the links to one zone | Nothing, but the sound zones evaluate at 31% | [TCP's window](simulated-links.md), and admission by the slowest holder |
+
+The same model gave each of a history file's two copies one sector that cannot be read. All 444 rows were missing, since `host/history/folder.py` reads a file whole or not at all.

@@ -4,6 +4,34 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [Adding flights dropped the compressed logs, or most networks](added-flights-drop-logs-and-networks.md)
+- [A backup was called whole without being checked](backups-vouch-for-unchecked-files.md)
+- [Batches shrank for a long round trip](batches-shrink-for-a-long-round-trip.md)
+- [A commit did not wait for its rows of the history](commit-does-not-wait-for-its-rows.md)
+- [A drain could leave a state with one holder](drain-leaves-one-holder.md)
+- [A drain left every copy on one machine](drain-leaves-one-machine.md)
+- [Far holders repaired large weights too slowly](far-holders-repair-weights-too-slowly.md)
+- [A resume evaluated finished `points` again](finished-points-are-evaluated-again.md)
+- [The first results of a wide peer stayed uncopied](first-results-of-a-wide-peer-stay-uncopied.md)
+- [A fork of a backup began its evolution strategy at `start`](fork-of-a-backup-restarts-the-distribution.md)
+- [`history` invented missing rows, and called every row an evaluation](history-miscounts-its-rows.md)
+- [Hosts that had traded addresses came up on empty folders](hosts-that-trade-addresses.md)
+- [After a rescoring, a joiner fetched the run's first snapshot](joiner-fetches-the-first-snapshot.md)
+- [`launch --ids` began an empty folder beside the member's own](launch-ids-passes-over-the-intact-folder.md)
+- [A narrow new holder of large weights got no stand-in](narrow-new-holder-gets-no-stand-in.md)
+- [Islands and rows stayed on one machine while another was down](no-stand-in-beside-a-wide-machine.md)
+- [A noisy search of large arrays began anew instead of resuming](noisy-large-arrays-begin-anew.md)
+- [Others could read what evaluations print](output-is-open-to-others.md)
+- [Keys that changed places scrambled large arrays](reordered-keys-scramble-arrays.md)
+- [Repair waited for other programs' unwritten data](repair-waits-for-other-programs-data.md)
+- [A rescoring dropped acknowledged results and paid children, and exited with 0](rescoring-drops-results.md)
+- [A rescoring fork dropped a model whose structure its search had trained anew](rescoring-drops-retrained-models.md)
+- [A run ended without children that it had paid for](run-ends-without-paid-children.md)
+- [A copy on the same machine hid a stale one elsewhere](siblings-copy-passes-for-the-first.md)
+- [A small machine deleted the second copies of the history](small-machine-deletes-second-copies.md)
+- [`start_from` dropped all weights if the best had none](start-from-drops-weights.md)
+- [A template, and `up`, sent secrets to other machines](template-and-fleet-send-secrets.md)
+- [Work for other peers filled a narrow uplink](work-for-others-fills-a-narrow-uplink.md)
 - [Private files went to joiners and backups](private-files-leave-the-machine.md)
 - [A run of 0.4.0 overwrote and deleted a user's files when it went on](private-folder-runs.md)
 - [A file that was ignored later still went to joiners and forks](file-ignored-later-is-sent.md)
@@ -214,6 +242,31 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [The points of a batch shared an object that the function changed](batch-shares-objects.md)
+- [A cached lucky draw passed for a measured winner](cached-draw-passes-for-a-winner.md)
+- [A choice between an `Int` and a `Float` lost 1 or 1.0](choice-loses-one-of-two-numbers.md)
+- [`Command` filled in other text than the parameter's](command-fills-in-wrongly.md)
+- [`Command` scored output that a `tee` had not finished](command-kills-its-tee.md)
+- [`Command` read another number than the figure](command-misreads-figures.md)
+- [Commands and pages mixed the scores of two runs across a rescoring](commands-span-a-rescoring.md)
+- [A continued noisy search kept its old winner](continued-search-keeps-old-winner.md)
+- [A crash counted paid answers twice](crash-counts-paid-answers-twice.md)
+- [`history()` read another search after `chdir`, and rounded large integers](history-of-another-folder.md)
+- [A fluke stayed the best although its repeats were infeasible](infeasible-fluke-is-the-best.md)
+- [`logs` left out the first lines without a word](logs-drops-the-first-lines.md)
+- [`status` showed a loss as 0](loss-is-shown-as-0.md)
+- [`status` reported lost leaders with every peer up](lost-leaders-with-every-peer-up.md)
+- [The pages showed a noisy run's luckiest draw in place of its winner](pages-show-the-luckiest-draw.md)
+- [Refused results and late calls cost nothing](refused-and-late-calls-cost-nothing.md)
+- [A winner's repeats copied each other's checkpoints](repeats-copy-checkpoints.md)
+- [A restored `minimize` undid `stop-rules` and `configure`](restored-call-undoes-the-operators-changes.md)
+- [Lists were exact without the results of a slow peer](slow-peers-results-leave-lists-exact.md)
+- [A very slow function's records were listed without a repeat](slow-records-go-unrepeated.md)
+- [`start_from` revived a refuted fluke](start-from-revives-a-fluke.md)
+- [Submits overran `stop.cost`](submits-overrun-the-cost.md)
+- [A template's times and old results changed scores](template-differs-by-its-times.md)
+- [A `Command` ran without a template's private file](template-lacks-a-private-file.md)
+- [A winner's mean was of other weights than were delivered](winners-mean-of-other-weights.md)
 - [A fluke that had migrated was listed below the best](migrated-fluke-is-listed.md)
 - [Lists were called exact without a result that its evaluator had yet to hand over](result-still-with-its-evaluator.md)
 - [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
@@ -591,6 +644,21 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [The export that a stopped machine advised was refused](advised-export-is-refused.md)
+- [A dead machine's peers without votes kept the others from retiring it](dead-wide-machine-cannot-be-retired.md)
+- [A download waited behind the repair from one busy lender](download-waits-behind-a-busy-lender.md)
+- [The first machine of a rescoring was turned away, so no other heard of it](first-machine-of-a-rescoring-is-turned-away.md)
+- [`launch` blamed `--listen`, which it does not have](launch-blames-an-option-that-it-lacks.md)
+- [A `cd` in `.bashrc` hid a host's run from `down`](login-that-changes-folder-hides-the-run.md)
+- [After a logout, `minimize` read its log from the middle](logout-restarts-a-scratch-log.md)
+- [A lower `prune_after` pruned every evaluation](lower-prune-after-prunes-all.md)
+- [A machine that had moved shared its name with the next one at its address](moved-machine-keeps-its-old-name.md)
+- [Neither `up` nor `update --rescore` worked for the pitch search on flight logs](pitch-search-had-no-fleet-and-no-rescoring.md)
+- [A spent quota looked healthy, and a date in `Retry-After` was ignored](refusals-pass-for-health.md)
+- [A slow observer was never passed over](slow-observer-is-not-passed-over.md)
+- [Small batches were sent again into a full queue](small-batches-are-sent-again-into-a-queue.md)
+- [`up` changed running hosts before the switch, and could leave them stopped or locked](up-changed-hosts-before-the-switch.md)
+- [`up` failed on hosts as labs and clouds have them](up-on-ordinary-hosts.md)
 - [A structure could never be submitted once a migrant had outlived its weights](submit-of-a-dropped-migrant.md)
 - [A peer that stood in for a member was also let in as a newcomer](stand-in-is-also-let-in.md)
 - [`minimize` ran every module that was imported lazily](lazy-modules-are-run.md) (partly open)
