@@ -10,4 +10,4 @@
 
 **Test.** `test_submits_do_not_overrun_the_cost` in `tests/peer/test_paid_work.py`, which spent 511 of 150.
 
-**Cost.** At the end of the budget a submit may wait until the run stops, and is then refused.
+**What the fix broke.** While a peer with a paid child was down, the cost was never spent, and a submit at another got no answer at all. A model that tested the fix found that. Such a submit now gets 503 after 5 s (`test_a_submit_that_the_cost_does_not_cover_is_refused_in_time`).

@@ -12,10 +12,11 @@ from evoring.peer.termination.census import Census
 from evoring.proving.check.lost_entries import SAVED_S
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate
+from tests.peer.fixtures.census import ask
 from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.lost_entries import ring
 from tests.peer.fixtures.submits import Inheriting, poor
-from tests.peer.watched import evolving
+from tests.peer.watched import calm, evolving
 
 
 @pytest.mark.parametrize("later", range(4))
@@ -43,3 +44,23 @@ def test_every_disk_has_the_keys_in_time_though_no_census_comes(monkeypatch, ack
         return [all(key.to_bytes(8).lstrip(b"\0") in each for key in keys) for each in saved]
 
     assert set(follow(ring(size=1, duration_s=20), script, Inheriting())[1]) == {True}
+
+
+def test_a_peer_reconciles_although_every_other_census_lacks_what_it_lacks(monkeypatch):
+    reconciled = []
+
+    async def hear_in_turns(api):
+        own = api.node.catalogue
+        other = replace(own.edition, published=(1, 1))
+        monkeypatch.setattr(own, "_reconcile_soon", lambda *_, **__: reconciled.append(True))
+        for edition in (own.edition, other, own.edition):
+            own.hear(catalogue.CatalogueNews([], edition))
+        assert not reconciled
+        own.hear(catalogue.CatalogueNews([], other))
+        assert reconciled
+
+    async def script(stage, machines):
+        await asyncio.sleep(3)
+        await ask(stage, machines[0], hear_in_turns)
+
+    follow(calm(3, warm_up=0, duration_s=5, settle_s=1), script)

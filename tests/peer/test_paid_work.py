@@ -8,19 +8,23 @@ from msgspec.structs import replace
 
 import evoring
 from evoring.model.costs import Receipt
+from evoring.model.errors import Unsure
 from evoring.model.search import StopRules
 from evoring.peer.island_replication.manifest import Waiting
 from evoring.peer.island_replication.replica import SavedStateReplica
 from evoring.peer.orders import Failed
 from evoring.peer.search.outcomes import Outcomes
 from evoring.peer.search.retries import KEPT_BYTES, UNCOUNTED, Retries
+from evoring.peer.termination.shares import Shares
 from evoring.peer.waiting import now
 from evoring.proving.faults import Flood, Kill, Leave, Retire, SlowDisk
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Evaluator
 from tests.peer.fixtures import breeders
 from tests.peer.fixtures.breeders import Model, play
-from tests.peer.watched import events, watch
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.submits import Inheriting, poor
+from tests.peer.watched import calm, events, watch
 
 
 def test_submits_do_not_overrun_the_cost():
@@ -128,3 +132,14 @@ def test_a_machine_that_breaks_at_the_end_of_the_budget_passes_its_paid_children
     run, _ = play(model, StopRules(cost=6), 90, peers=3, breeders=1, slots=1)
     assert broken and {event.fields["reason"] for event in events(run, "done")} == {"the ring has spent its cost of 6"}
     assert model.new <= {int(each[1:].split(b",")[0]) for each in counted}
+
+
+def test_a_submit_that_the_cost_does_not_cover_is_refused_in_time(monkeypatch):
+    monkeypatch.setattr(Shares, "affords_a_submit", lambda _: False)
+
+    async def script(stage, machines):
+        await asyncio.sleep(3)
+        with pytest.raises(Unsure, match="spent its share"):
+            await asyncio.wait_for(machines[0].request("submit", poor(1)[0]), 8)
+
+    follow(calm(3, warm_up=0, duration_s=14, settle_s=1), script, Inheriting())

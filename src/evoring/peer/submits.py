@@ -18,12 +18,13 @@ from evoring.peer.replication.bundles import Got
 from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.stock import at_hand, fetch_weights
 from evoring.peer.search.claims import Known, replicas
-from evoring.peer.waiting import within
+from evoring.peer.waiting import now, within
 
 ACKNOWLEDGE_S = 10.0
 BUNDLE_BYTES_PER_S = 2e6  # the copies go on if they take longer, and the client asks again
 TELL_S = 0.25
 LOOK_S = 1.0
+SHARE_S = 5.0  # for a new share of `stop.cost`
 
 
 def refuse_if_stopping(node: Node) -> None:
@@ -109,11 +110,14 @@ class Submit:
         while self._is_wanted():
             refuse_if_stopping(self._node)
             breeder = self._node.breeder
-            outcome = breeder.submit(self._id, self._structure, is_clients=True)
+            outcome, began = breeder.submit(self._id, self._structure, is_clients=True), now()
             while not (await asyncio.wait([outcome], timeout=LOOK_S))[0]:
                 if breeder.weights.is_held_up:
                     breeder.withdraw_submit(self._id)
                     raise Unsure("this peer's disk hangs; try another")
+                if now() - began > SHARE_S and breeder.cannot_afford(self._id):
+                    breeder.withdraw_submit(self._id)
+                    raise Unsure("this peer has spent its share of `stop.cost`; try another, or raise that rule")
             if not isinstance(result := outcome.result(), Failed):
                 return await self._node.records.verdict(result)
             if not result.began:

@@ -91,6 +91,7 @@ class Catalogue:
         self._last_part: list[tuple[int, float]] = []
         self._full_parts = 0
         self._differences = 0
+        self._other_edition: Edition | None = None  # the last that differed from this peer's
         self._is_saving = self._is_reconciling = False
         archive.listeners.append(self._on_entry)
         ctx.rpc.serve(Witness, self._on_witness)
@@ -150,7 +151,9 @@ class Catalogue:
         self.add(keys)
         self._differences = 0 if news.edition == self.edition else self._differences + 1
         self.is_current |= not self._differences and self._ctx.members.margin >= 0
-        if self._differences > DIFFERENCES_BORNE * self.is_current:
+        is_lasting = news.edition == self._other_edition != self.edition  # though a census between may have agreed
+        self._other_edition = news.edition if self._differences else self._other_edition
+        if is_lasting or self._differences > DIFFERENCES_BORNE * self.is_current:
             self._reconcile_soon(self._ctx.members.others(PEERS_COMPARED), is_mutual=True)
 
     def add(self, keys: Scores) -> None:

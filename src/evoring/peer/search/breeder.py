@@ -277,6 +277,9 @@ class Breeder:
             self._withdraw_children()
         return outcome
 
+    def cannot_afford(self, id: bytes) -> bool:
+        return not self.affords_a_submit() and any(id in each.ids for each in self.submits.waiting.values())
+
     def withdraw_submit(self, id: bytes) -> None:
         """Unless it has begun."""
         self.submits.withdraw(id)
