@@ -13,3 +13,4 @@
 **Cost.** Such a drain lasts until the other machine is back, is retired, or is replaced. A peer with notice waits for most of its time, and then goes.
 
 **Tried and failed.** The leaver first waited for any usual holder outside. A model that tested the fix hung a drain with that: a peer that is passed over as slow is offered nothing, and so never confirms. A leaver now waits only for a holder that it asks, or that is down (`test_a_drain_does_not_wait_for_a_slow_peer_that_is_offered_nothing`).
+On real processes with syncs of 5 s, the drain then still had not ended after 240 s. So for islands and rows a leaver waits for no peer that is passed over. If that is the only one outside a machine, they are on one machine until their holders have supplied it.

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings
+from evoring.peer.membership.config import Leaving
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.members import MemberState
 from evoring.peer.ports import History
@@ -126,3 +127,11 @@ def test_a_drain_does_not_wait_for_a_slow_peer_that_is_offered_nothing():
     scenario = calm(8, ISLANDS, archive, workload=work, warm_up=0, duration_s=70, faults=faults)
     run, _ = follow(replace(scenario, ring=replace(scenario.ring, hosts=(6, 1, 1))), script, Inheriting())
     assert events(run, "slow", 6)[0].time < 28 and [each.time < 70 for each in events(run, "left")] == [True]
+
+
+def test_a_leaver_waits_for_a_slow_peer_only_to_take_entries():
+    rows = [MemberState(peer, 1, 0, "a", "", is_slow=peer == 4) for peer in range(1, 5)]
+    members = view(on_hosts([0, 1, 1, 1, 2]).changed([0], leaving=Leaving.DRAINED), rows)
+    at, heirs = members.positions[4], members.config.staying
+    assert not members.may_leave_to([1, 2, 3], [1, 2, 3, 4], {4}, Rule(at, 3), heirs)
+    assert members.may_leave_to([1, 2], [1, 2, 4], (), Rule(at, 2, by_capacity=True, first=1), heirs)

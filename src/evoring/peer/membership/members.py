@@ -313,9 +313,10 @@ class Members:
     ) -> bool:
         """Whether the copies are apart without this peer's.
 
-        The last one outside a domain also waits for a usual holder that is down or unable. One that is passed over is
-        not asked, and would never confirm.
+        The last one outside a domain also waits for a usual holder that is down or unable. It waits for one that is
+        passed over only to take entries, and only if that is asked to. Islands and rows would take it for ever.
         """
+        asked = [peer for peer in asked if not (rule.by_capacity and peer in self.slow and peer != rule.owner)]
         willing, usual = [peer for peer in asked if peer not in unable], self._holders.usual(rule)[: rule.copies]
         awaited = [peer for peer in usual if peer in heirs and (peer in asked or not self.is_alive(peer))]
         return self.are_apart(having, [*willing, *(() if self.are_apart(having, [*having, self.me]) else awaited)])
