@@ -20,7 +20,7 @@ from evoring.optimize import outcome
 from evoring.peer.consensus import stored
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
-from evoring.results.backup import folder, restoring, writer
+from evoring.results.backup import restoring, writer
 from evoring.results.backup.folder import Backup
 from evoring.results.collect import from_seal
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
@@ -91,7 +91,6 @@ def test_a_large_one_finds_all_silent_damage_at_once(tmp_path, large, monkeypatc
     for pack in packs:
         flip_a_bit(pack)
     hide_changes(monkeypatch)
-    monkeypatch.setattr(folder, "SCRUB_BYTES", 1, raising=False)  # the size from which only a part was once checked
     assert len(back_up(run, tmp_path).damaged) == len(packs)
     assert not Backup.open(tmp_path / "backup").damaged()
 
@@ -102,6 +101,17 @@ def test_one_of_a_call_is_incomplete_without_the_record_of_what_the_function_rea
     disks = tuple(RingFolder(tmp_path / "ring").all_data())
     with pytest.raises(Unsure, match="lacks the record"):
         command.backup(str(tmp_path / "ring/run.toml"), out=tmp_path / "backup", data=disks)
+
+
+def test_damage_that_comes_after_the_check_gets_no_new_hash(tmp_path, large, monkeypatch):
+    run, packs = large
+    for pack in packs:
+        flip_a_bit(pack)
+    with monkeypatch.context() as patch:
+        patch.setattr(Backup, "damaged", lambda _: {})
+        patch.setattr(writer, "LEAST_USED_SHARE", 2)
+        back_up(run, tmp_path)
+    assert len(back_up(run, tmp_path).damaged) == len(packs)
 
 
 def test_silent_damage_is_not_written_into_a_new_pack(tmp_path, large, monkeypatch):

@@ -254,10 +254,15 @@ class Writer:
         for pack, _, length in map(self._places.__getitem__, placed):
             used[pack] += length
         sparse = {each for each in used if used[each] < LEAST_USED_SHARE * (self._path / PACKS / each).stat().st_size}
+        sparse = set(filter(self._is_intact, sparse))
         for (pack, offset, length), ref in sorted((self._places[ref], ref) for ref in placed):
             if pack in sparse:
                 with (self._path / PACKS / pack).open("rb", buffering=0) as file:
                     self._add(ref, os.pread(file.fileno(), length, offset), self._snapshots[ref])
+
+    def _is_intact(self, pack: str) -> bool:
+        """Its check may be hours old by now, and a new pack's hash would hide its damage from the next."""
+        return hashlib.sha256((self._path / PACKS / pack).read_bytes()).hexdigest() == pack
 
     def _put(self, folder: str, parts: Iterable[bytes], name: str = "") -> str:
         hashed, size = hashlib.sha256(), 0
