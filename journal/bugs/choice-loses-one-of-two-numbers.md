@@ -7,6 +7,7 @@
 **Cause.** Ids take 1.0 for 1, and only constants got labels that tell them apart.
 
 **Fix.** A number that another option would claim with the other type gets a label too. No other id changes.
+A model that tested the upgrade then found a stored 1.0 of an earlier release given as 1, since a number now gets the type of its parameter. So a structure without a label goes to the option whose types it has.
 
 **Test.** `tests/optimize/test_nothing_mixed_up.py`.
 

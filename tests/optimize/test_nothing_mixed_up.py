@@ -68,3 +68,11 @@ def test_points_that_finished_behind_an_unfinished_one_are_not_evaluated_again(t
 
     assert [asyncio.run(life(each)) for each in ({0, 3, 11}, {3}, (), ())] == [list(range(12)), [0, 3, 11], [3], []]
     assert progress == {"points": (0, b"")}
+
+
+@pytest.mark.parametrize("number", [1, 1.0])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("within", [lambda each: each, lambda each: {"n": [each]}], ids=["bare", "nested"])
+def test_a_stored_number_without_a_label_keeps_its_type(number, order, within):
+    encoding = Encoding(Choice([within(Int(1, 4)), within(Float(0.25, 1, step=0.25))][::order]))
+    assert repr(encoding.value(within(number))) == repr(within(number))

@@ -63,6 +63,10 @@ class Part(ABC):
     def is_fixed(self) -> bool:
         return False
 
+    def has_its_types(self, structure: Structure) -> bool:
+        """Whether the numbers of a structure that it encodes are written as it would write them."""
+        return True
+
 
 class Number(Part):
     def __init__(self, space: Float | Int, axis: int, path: str) -> None:
@@ -90,6 +94,9 @@ class Number(Part):
     def value(self, structure: Structure) -> Any:
         """A client may write 4 for 4.0, which has the same id."""
         return int(structure) if self._whole else float(structure)
+
+    def has_its_types(self, structure: Structure) -> bool:
+        return isinstance(structure, int) == self._whole
 
     def outline(self) -> list[Any]:
         return [type(self.space).__name__, *astuple(self.space)]
@@ -123,6 +130,9 @@ class Stepped(Part):
 
     def value(self, structure: Structure) -> Any:
         return type(self.space.low)(structure)
+
+    def has_its_types(self, structure: Structure) -> bool:
+        return type(structure) is type(self.space.low)
 
     def outline(self) -> list[Any]:
         return [type(self.space).__name__, *astuple(self.space)]
@@ -232,7 +242,7 @@ class OneOf(Part):
         return self.options[at].constants(own)
 
     def opened(self, structure: Structure) -> tuple[int, Structure]:
-        """Its option's place, and the structure as that option has it."""
+        """Its option's place, and the structure as that option has it. Without a label, its numbers' types decide."""
         if (
             type(structure) is str
             and (match := _LABELLED.fullmatch(structure))
@@ -243,7 +253,18 @@ class OneOf(Part):
                 option.encode(own, {})
                 if type(own) is type(option.space.low) and self._labelled(at, own) == structure:
                     return at, own
-        return self._first_with(structure), structure
+        first = self._first_with(structure)
+        if len(self._varying) > 1 and not self.options[first].has_its_types(structure):
+            for at in self._varying:
+                with suppress(InvalidInput):
+                    self.options[at].encode(structure, {})
+                    if self.options[at].has_its_types(structure):
+                        return at, structure
+        return first, structure
+
+    def has_its_types(self, structure: Structure) -> bool:
+        at, own = self.opened(structure)
+        return self.options[at].has_its_types(own)
 
     def _first_with(self, structure: Structure) -> int:
         if self._fixed and (found := self._fixed.get(canonical(structure))) is not None:
@@ -310,6 +331,9 @@ class Items(Part):
     def is_fixed(self) -> bool:
         return not self.length and all(item.is_fixed() for item in self.items)
 
+    def has_its_types(self, structure: Structure) -> bool:
+        return all(item.has_its_types(each) for item, each in zip(self.items, structure, strict=False))
+
 
 @dataclass
 class Table(Part):
@@ -360,6 +384,9 @@ class Table(Part):
 
     def is_fixed(self) -> bool:
         return all(field.is_fixed() for field in self.fields.values())
+
+    def has_its_types(self, structure: Structure) -> bool:
+        return all(self.fields[name].has_its_types(each) for name, each in self.by_name(structure).items())
 
     def by_name(self, structure: Structure) -> dict[str, Structure]:
         if isinstance(structure, dict) and structure.keys() == self.fields.keys():
