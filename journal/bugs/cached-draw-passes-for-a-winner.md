@@ -6,7 +6,7 @@
 
 **Cause.** A cache was sought only at the baseline's structure, which scored 0 in every process.
 
-**Fix.** If no repeat of a run has differed from its leader's first score, the answer is one draw. That covers caches on disk. If each worker keeps to one score of the winner while they differ, up to six processes draw eight times each, and two that keep to different scores show a cache.
+**Fix.** If no repeat of a run has differed from its leader's first score, the answer is one draw. That covers caches on disk. At first any single score could then meet a target, and a model that tested the fix ended a sparse search by one lucky draw after a flat start. Now only the leader that was repeated can. If each worker keeps to one score of the winner while they differ, up to six processes draw eight times each, and two that keep to different scores show a cache.
 
 **Test.** `tests/peer/test_winners_weights.py`.
 

@@ -13,7 +13,7 @@ from evoring.model.search import StopRules
 from evoring.proving.faults import Stop
 from evoring.results.seal import merge
 from tests.peer.fixtures.winner import Gaussian, last_status, noisy
-from tests.peer.watched import evolving, watch
+from tests.peer.watched import events, evolving, watch
 
 
 class Trained(Gaussian):
@@ -84,3 +84,16 @@ def test_a_cache_in_each_process_is_told_from_a_score_that_seldom_varies(workers
         draws = Draws(None, [(Process(scores), lambda: True) for _ in range(workers)])
         drawn = asyncio.run(draws.make([(seal(b"id", b"0", (), Result(2.0)),)] * 8))
         assert drawn is None if noise == "cached" else len(drawn[b"id"]) == 8
+
+
+@pytest.mark.parametrize(("target", "reason"), [(0.9, "evaluations"), (0.0, "target")])
+def test_after_a_flat_start_only_a_repeated_score_meets_the_target(target, reason):
+    class Sparse(Gaussian):
+        calls = 0
+
+        def evaluate(self, structure, parents):
+            self.calls += 1
+            return Result(float(self.calls > 1100 and self.noise.random() < 0.025))
+
+    run = watch(noisy(StopRules(1500, target_fitness=target), 1, 0.005, duration_s=15.0), problem=Sparse())
+    assert reason in events(run, "done")[0].fields["reason"] and last_status(run).candidates[0][1] >= target

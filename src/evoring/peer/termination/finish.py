@@ -299,7 +299,8 @@ class Termination:
         run_state, sign = self._register.run_state, self._ctx.sign
         contest = run_state.contest or Contest()
         if self._ctx.run.problem.noisy and not contest.inherits:
-            return contest.winner is not None and reaches(contest.winner, target, sign)
+            repeated = contest.winner or contest.unvaried
+            return repeated is not None and reaches(repeated, target, sign)
         return run_state.best_rank[0] >= target * sign
 
     def _finishing(self, committed: Committed) -> Config:

@@ -74,6 +74,7 @@ class Contest(Message, frozen=True):
     merit: float | None = None  # the greatest that a distribution had when its centre was measured without rivals
     has_varied: bool = False  # a repeat has differed from its leader's first score, so no cache holds them all
     has_had_one: bool = False  # a contest has ended, though perhaps without a winner
+    unvaried: Measured | None = None  # would be the winner, had any repeat varied. It can meet a target
 
     @property
     def order(self) -> tuple[int, int, int]:

@@ -201,11 +201,13 @@ class Contests:
         drawn = await self._repeats.make(contest, self._pace().evaluation_s, result)
         if drawn and any(map(self._differ, drawn, drawn.values())):
             contest = replace(contest, has_varied=True)
-        if drawn is None or (contest.is_measuring and not contest.has_varied and len(drawn[chosen]) > 1):
+        if drawn is None:
             return replace(contest.ended(), winner=None, inherits=True)
         if not contest.is_measuring:
             return contest.after_choosing(drawn)
         following = contest.after_measuring(drawn[chosen], structure, self._ctx.sign, result)
+        if following.winner is not contest.winner and not contest.has_varied:
+            return replace(following, winner=None, unvaried=following.winner)
         if (winner := following.winner) and winner is not contest.winner:
             self._ctx.log("measured", id=chosen.hex(), mean=winner.mean, repeats=winner.repeats)
         return following

@@ -201,7 +201,7 @@ class Merge:
             len(config.origins),
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
             winner=_unless_displaced(self._contest.winner, results, run.problem.sign),
-            is_one_draw=self._contest.inherits,
+            is_one_draw=self._contest.inherits or bool(self._contest.unvaried and not self._contest.has_varied),
             generation=self._generation,
             repeats=self._contest.repeats,
             signs=run.problem.signs,
