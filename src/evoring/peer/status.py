@@ -309,11 +309,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         else:
             message = f"The leaderboard has {best}. The next were dropped before it was given more room."
             yield views.Obstacle("refilling", message, [], "Wait. It fills as results above the floor are found.")
-    polled = node.leader_poll.outcome  # out of date, if it lacks the answers of peers that are back
-    if polled.missing and polled.silent <= len(config.everyone - (members.up - members.unpolled)):
-        message = "No peer in reach has the weights of some leaders, so `top` is exact only above them."
-        remedy = "Start their holders with their disks. If those are gone, wait for better results to replace them."
-        yield views.Obstacle("lost_leaders", message, [], remedy)
+    yield from _lost_leaders(node)
     yield from _what_is_out_of_date(node)
     yield from node.watchdog.obstacles()
     yield from _mixed_scores(node)
@@ -323,6 +319,15 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
     if not node.register.finished:
         yield from _obstacles_to_finishing(node, down, unnamed)
         yield from zone_status.obstacles(node.ctx)
+
+
+def _lost_leaders(node: Node) -> Iterator[views.Obstacle]:
+    """A poll that lacks the answers of peers that are back is out of date."""
+    polled, members = node.leader_poll.outcome, node.ctx.members
+    if polled.missing and polled.silent <= len(members.config.everyone - (members.up - members.unpolled)):
+        message = "No peer in reach has the weights of some leaders, so `top` is exact only above them."
+        remedy = "Start their holders with their disks. If those are gone, wait for better results to replace them."
+        yield views.Obstacle("lost_leaders", message, [], remedy)
 
 
 def _mixed_scores(node: Node) -> Iterator[views.Obstacle]:
