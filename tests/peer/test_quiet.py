@@ -40,10 +40,13 @@ def test_a_calm_peer_sends_no_pings_and_few_answers_to_claims():
     assert counts.total() < 8
 
 
-def test_the_wide_island_adds_only_its_pushes_and_an_answer_to_each_claim():
-    shape = Shape(cost_s=0.8, weights_bytes=40)
+@pytest.mark.parametrize("trend", [1, 50])
+def test_the_wide_island_adds_only_its_pushes_and_an_answer_to_each_claim(trend):
+    """A search that hardly climbs has only a few results to push, by chance."""
+    shape = Shape(cost_s=0.8, weights_bytes=40, trend=trend)
     counts, _ = sent(calm(16, ISLANDS, workload=shape, warm_up=30, duration_s=25), 30, 50)
-    assert counts["Ping"] == 0 and counts["Delta"] < 2.1 and 0.1 < counts["Push"] < 28
+    assert counts["Ping"] == 0 and counts["Delta"] < 2.1 and counts["Push"] < 28
+    assert counts["Push"] > 0.1 or trend == 1
     assert counts["Claim"] + counts["Notice"] + counts["Refusals"] < 3 / shape.cost_s
 
 

@@ -81,6 +81,7 @@ def test_a_client_fills_in_no_metrics_of_another_result():
     client, elite = Client.__new__(Client), views.Elite(ID.hex(), 1.0, True, (), (3,))
     better = msgspec.defstruct("Entry", ["fitness", "objectives", "niche", "structure", "metrics"])
     client._read = lambda *_: views.Elites([elite], 0, True, 0.0, ())
+    client.run_id = "run"
     client.full_pages = lambda partial: ()
     client.get = lambda id: better(1.0, (), (4,), {"n": 1}, {"niche": 4})
     assert client.niches().candidates == [replace(elite, structure={"n": 1})]
