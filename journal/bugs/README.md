@@ -242,6 +242,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A catalogue that half of the peers lacked stayed so, and a loss was counted late](split-catalogue-stays-split.md)
 - [The points of a batch shared an object that the function changed](batch-shares-objects.md)
 - [A cached lucky draw passed for a measured winner](cached-draw-passes-for-a-winner.md)
 - [A choice between an `Int` and a `Float` lost 1 or 1.0](choice-loses-one-of-two-numbers.md)
