@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import stat
 import threading
 
 import pytest
@@ -45,12 +46,33 @@ async def test_any_number_of_bundles_take_two_syncs_and_wait_on_one_thread(tmp_p
         assert all([await other.verify(each) for each in bundles])
 
 
+def test_a_group_of_any_size_has_a_bounded_number_of_threads(tmp_path, monkeypatch):
+    def sync(path):
+        threads.append(threading.current_thread())
+        if len(threads) <= 5:
+            together.wait()
+
+    def count(thread, start=threading.Thread.start):
+        started.append(thread)
+        start(thread)
+
+    threads, started, together = [], [], threading.Barrier(5, timeout=60)
+    for path in (paths := [tmp_path / f"{number}{SYNCING}" for number in range(100)]):
+        path.touch()
+    monkeypatch.setattr(group_commit, "THREADS", 4)
+    monkeypatch.setattr(group_commit, "sync", sync)
+    monkeypatch.setattr(threading.Thread, "start", count)
+    assert group_commit.GroupCommit(tmp_path).settle(paths).result(60)
+    assert len(threads) == 100 + 2 and len(started) == len(set(threads)) == 4 + 1
+
+
 @on_uvloop
 async def test_a_failed_sync_in_a_group_is_not_made_good_by_the_next(tmp_path, monkeypatch, no_sync_is_free):
     """Only the file's own `fsync` reports the failure, as on an overlay."""
 
     def fail(descriptor):
-        raise OSError(errno.EIO, "Input/output error")
+        if stat.S_ISREG(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EIO, "Input/output error")
 
     async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
         contents = await one.contents([await kept(one, WEIGHTS[:size]) for size in range(100, 110)])
