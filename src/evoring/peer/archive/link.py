@@ -201,16 +201,23 @@ class Link:
         return max(self._counted_on, min(needed, LEAST_PROBE_BYTES / SEND_S))
 
     async def _work_up_to(self, needed: float) -> float:
-        """The speed that the first late step would have needed, or infinity."""
+        """The speed that the first late step would have needed, or infinity.
+
+        On a link that has lately been quick enough, one small step gets a second try.
+        """
         step_bytes = FIRST_STEP_BYTES
         was_near = needed <= 2 * self._bytes_per_s and _probe_bytes(needed) <= 2 * self._probe_bytes
         if was_near and now() - self._measured_at < TRUSTED_S and _probe_bytes(needed) <= 2 * LEAST_PROBE_BYTES:
             return math.inf  # the steps would cost more of a narrow link than they could save
+        may_be_a_burst = needed <= self._bytes_per_s and now() - self._measured_at < TRUSTED_S  # of other traffic
         while step_bytes < _probe_bytes(needed) / 2:
             in_time_s = self._in_time_s(step_bytes, needed)
-            if await self._speed_of(step_bytes, in_time_s) * in_time_s < step_bytes:
+            if await self._speed_of(step_bytes, in_time_s) * in_time_s >= step_bytes:
+                step_bytes *= 2
+            elif may_be_a_burst and step_bytes < LEAST_PROBE_BYTES:
+                may_be_a_burst = False
+            else:
                 return step_bytes / in_time_s
-            step_bytes *= 2
         return math.inf
 
     async def _take_the_last_step(self, needed: float) -> None:
