@@ -7,9 +7,9 @@ import pytest
 
 import evoring
 from evoring.model.rows import Evaluation
-from evoring.model.search import ProblemSettings
+from evoring.model.search import ProblemSettings, Run
 from evoring.optimize.refuted import corrected
-from evoring.optimize.resuming import starts
+from evoring.optimize.resuming import sameness, starts
 
 
 def row(fitness, purpose="check", outcome=None):
@@ -45,3 +45,22 @@ def test_the_history_and_a_later_search_have_the_true_score_of_a_fluke(tmp_path_
     monkeypatch.setattr(starts.outcome, "stored", lambda _: stored)
     results, _ = starts._results_in(folder)
     assert len(results) == 30 and all(fitness == x for fitness, x, *_ in results.values())
+
+
+@pytest.mark.parametrize(("reference", "fitness"), [(3.0, 1.0), (-2.0, 9.0)])
+def test_repeats_refute_nothing_while_the_machine_gets_another_structure_wrong_too(reference, fitness):
+    def of_the_reference(score):
+        return msgspec.structs.replace(row(score), id="cd")
+
+    rows = [row(9.0, "search"), of_the_reference(3.0), of_the_reference(reference), row(1.0), row(1.0)]
+    assert next(corrected(rows, ProblemSettings())).fitness == fitness
+
+
+def test_a_resume_takes_no_check_for_its_sample(tmp_path, monkeypatch):
+    def nothing_is_stored(folder):
+        raise evoring.NotFound("no result")
+
+    monkeypatch.setattr(sameness.outcome, "stored", nothing_is_stored)
+    run = Run(run_id="run", secret="secret", api_token="token", peers=1)
+    samples, _ = sameness._samples(tmp_path, run, [row(0.6, "search"), *[row(-4.4)] * 9])
+    assert [fitness for _, fitness in samples] == [0.6]

@@ -251,9 +251,8 @@ def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> tuple[list
     With large arrays, a noisy search may have no other rows that can be repeated than the draws of its baseline.
     """
     scored: list[tuple[Candidate | Evaluation, float]] = [(row, row.fitness) for row in rows if row.fitness is not None]
-    if run.problem.noisy:
-        searched = [each for each in scored if getattr(each[0], "purpose", "") != "check"]
-        scored = searched or sorted(scored, key=lambda each: getattr(each[0], "time", 0.0))[:SAMPLES]
+    searched = [each for each in scored if getattr(each[0], "purpose", "") != "check"]  # one may have found an edit
+    scored = searched or sorted(scored, key=lambda each: getattr(each[0], "time", 0.0))[:SAMPLES]
     scored = random.sample(scored, min(SAMPLES, len(scored)))
     if not run.problem.noisy:
         with suppress(InvalidInput, NotFound):  # no peer has run, or nothing has succeeded
