@@ -5,7 +5,7 @@ BIN := $(VENV)/bin
 BUILD := pyproject.toml $(wildcard src/evoring/pitch/kernel/*.[ch]) src/evoring/pitch/kernel/build.py
 PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 24 --dist worksteal
 
-.PHONY: run test test-all known-issues lint
+.PHONY: run test test-all test-large known-issues lint
 
 # Runs the built-in pitch search on a local ring. Run again, it resumes; `make run DIR=runs/other` begins anew.
 run: $(VENV)/.installed
@@ -15,9 +15,13 @@ run: $(VENV)/.installed
 test: $(VENV)/.installed-dev
 	$(PYTEST) $(ARGS) $$(grep ^tests/ tests/quick.txt)
 
-# Every test, which takes about three hours of CPU. `make test-all ARGS=tests/peer` runs one folder.
+# Every test, which takes about eight hours of CPU. `make test-all ARGS=tests/peer` runs one folder.
 test-all: $(VENV)/.installed-dev
 	$(PYTEST) $(ARGS)
+
+# The dearest simulations, which CI leaves out unless it has 24 cores.
+test-large: $(VENV)/.installed-dev
+	$(BIN)/pytest --numprocesses auto --dist load --maxschedchunk 1 --large only $(ARGS)
 
 # Each shows a bug that docs/known-issues.md lists, and is expected to fail. They run apart, since some overload the machine.
 known-issues: $(VENV)/.installed-dev

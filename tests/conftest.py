@@ -68,6 +68,7 @@ def tmp_path(tmp_path, request):
 def pytest_addoption(parser):
     parser.addoption("--only-skips", metavar="REGEX", help="fail every test that skips for another reason")
     parser.addoption("--without-quick", action="store_true", help="leave out what `make test` runs")
+    parser.addoption("--large", choices=["only", "no"], help="run only the tests of large.txt, or leave them out")
 
 
 def pytest_collection_modifyitems(config, items):
@@ -76,6 +77,9 @@ def pytest_collection_modifyitems(config, items):
         listed = re.findall(r"^tests/.*", Path(__file__).with_name("quick.txt").read_text(), re.MULTILINE)
         quick = re.compile(rf"({'|'.join(map(re.escape, listed))})($|/|::|\[)")
         items[:] = [item for item in items if not quick.match(item.nodeid)]
+    if wanted := config.getoption("--large"):
+        large = set(Path(__file__).with_name("large.txt").read_text().splitlines())
+        items[:] = [item for item in items if (item.nodeid in large) == (wanted == "only")]
 
 
 def pytest_xdist_auto_num_workers():

@@ -17,13 +17,14 @@ from typing import NamedTuple
 from unittest import mock
 
 from evoring.model.errors import Unsure
-from evoring.model.search import Search
+from evoring.model.search import Run
 from evoring.peer.membership.config import Config
 from evoring.peer.reconfiguration import founding
 from evoring.peer.reconfiguration.founding import Applicant, AskFounder, Election, Founding, KeepTicket, TicketOffer
 from evoring.peer.reconfiguration.joining import id_of
 from tests.agreement.walk import Breached, walk
 
+FILE = Run(run_id="run", secret="secret", api_token="token", peers=1)
 TWO_RINGS = "two rings are founded"
 NO_VOTE = "a founder does not vote"
 ONE_ID = "two processes take one id"
@@ -132,7 +133,7 @@ class Model:
         config = SimpleNamespace(is_started=process.is_started)
         rpc, health = mock.Mock(["serve"]), SimpleNamespace(slack_s=0.0)
         run = SimpleNamespace(peers=self.scene.roster, fork=SimpleNamespace(restores=None))
-        ctx = SimpleNamespace(config=config, rpc=rpc, run=run, run_file=Search(), health=health, rng=Random(0))
+        ctx = SimpleNamespace(config=config, rpc=rpc, run=run, run_file=FILE, health=health, rng=Random(0))
         seeds = [str(place) for place in range(self.scene.processes)]
         real = Founding(ctx, process.me, seeds, asyncio.Event(), lambda *both: founded.extend(both))
         real.view, real._kept = Election(process.me, process.founder), process.kept
