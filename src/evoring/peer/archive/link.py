@@ -97,6 +97,10 @@ class Link:
         ctx.rpc.serve(Convene, self._on_convene)
         ctx.rpc.serve(Begin, self._on_begin)
 
+    def is_filled_by(self, bytes_per_s: float) -> bool:
+        """As far as it was last measured."""
+        return 0 < self._bytes_per_s <= 2 * bytes_per_s
+
     def sends_in_time(self, size_bytes: int, rest_s: float = 0.0) -> bool | None:
         """None while that is being measured. A link that was too slow is left alone for at least `rest_s`."""
         size_bytes = FIRST_STEP_BYTES if size_bytes <= FIRST_STEP_BYTES else max(size_bytes, LEAST_PROBE_BYTES)

@@ -4,6 +4,7 @@ New entries arrive with all their copies, so a segment that has only grown is of
 
 A new holder that takes long gets a stand-in, since its link may be narrow. But the narrow link may be the sender's own.
 So a large segment's new holders, which begin at opposite ends, get none while their *paces* add up to a copy in time.
+Nor do they while the paces of all new holders fill that link. While peers leave, they have twice the time.
 
 A peer whose own disk is slow would only add to the load, so it stands in for a slow holder only if the sender has the
 last copy.
@@ -45,6 +46,7 @@ from evoring.peer.waiting import now
 OFFERS_WITHIN_S = 4.0
 NEW_ENTRIES_S = 10.0
 ALONE_S = 20.0  # for one new holder. Its stand-in begins at the other end, and so costs it no time
+LEAVING_SLACK = 2  # a wave fills every link, and its leavers still have their copies
 AUDIT_S = 300.0
 RING_START_S = 15.0
 BEHIND_S = 15.0  # unless it is offered again: the sender may be gone
@@ -83,6 +85,7 @@ class Repair(Keeper[Span, Version]):
         self._stayed_at = -math.inf  # when it last got a config in which it stays
         self._new_since: dict[Span, dict[int, float]] = {}  # holders that have yet to confirm acknowledged entries
         self._paces: dict[Span, dict[int, float]] = {}  # of those, as they last said
+        self._fills_the_link = False
         self._from_the_end: dict[tuple[Span, int], bool] = {}  # of the offers under way
         self._failed: set[tuple[Span, int]] = set()  # holders whose last offer ended in a refusal or in silence
         register.listeners.append(self._on_run_state)
@@ -202,9 +205,13 @@ class Repair(Keeper[Span, Version]):
         if not (new := self._new_since.get(span)):
             return set()
         paces, late = self._paces.get(span, {}), list[int]()
+        if paces and self._fills_the_link:
+            return set()
+        slack = LEAVING_SLACK if paces and self._ctx.members.up - self._ctx.config.staying else 1
         for peer, since in new.items():
             beside = [pace for each, pace in paces.items() if new.get(each, math.inf) < since + SLOW_JOB_S]
-            if now() - since > SLOW_JOB_S and sum(beside) * (SEND_S if len(beside) > 1 else ALONE_S) < 1:
+            due_s = slack * (SEND_S if len(beside) > 1 else ALONE_S)
+            if now() - since > slack * SLOW_JOB_S and sum(beside) * due_s < 1:
                 late.append(peer)
         return set(sorted(filter(paces.get, late), key=new.__getitem__)[:1] if self._ctx.health.is_crowded else late)
 
@@ -237,6 +244,8 @@ class Repair(Keeper[Span, Version]):
             span: {peer: pace for peer, pace in self._paces.get(span, {}).items() if peer in new}
             for span, new in self._new_since.items()
         }
+        rates = (sum(each.values()) * self._archive.segments[span].pinned_bytes for span, each in self._paces.items())
+        self._fills_the_link = self._writer.link.is_filled_by(sum(rates))
         if self._register.copies == 1 and self._archive.ranking:
             await self._offer_best(self._archive.ranking[-1][:2])
 
