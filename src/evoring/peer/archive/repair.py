@@ -4,7 +4,7 @@ New entries arrive with all their copies, so a segment that has only grown is of
 
 A new holder that takes long gets a stand-in, since its link may be narrow. But the narrow link may be the sender's own.
 So a large segment's new holders, which begin at opposite ends, get none while their *paces* add up to a copy in time.
-Nor do they while the paces of all new holders fill that link. While peers leave, they have twice the time.
+Nor do they while the paces of all new holders fill that link. They have longer if they only replace leavers.
 
 A peer whose own disk is slow would only add to the load, so it stands in for a slow holder only if the sender has the
 last copy.
@@ -46,7 +46,7 @@ from evoring.peer.waiting import now
 OFFERS_WITHIN_S = 4.0
 NEW_ENTRIES_S = 10.0
 ALONE_S = 20.0  # for one new holder. Its stand-in begins at the other end, and so costs it no time
-LEAVING_SLACK = 2  # a wave fills every link, and its leavers still have their copies
+LEAVING_SLACK = 4  # a wave fills every link, and its leavers still have their copies
 AUDIT_S = 300.0
 RING_START_S = 15.0
 BEHIND_S = 15.0  # unless it is offered again: the sender may be gone
@@ -207,13 +207,19 @@ class Repair(Keeper[Span, Version]):
         paces, late = self._paces.get(span, {}), list[int]()
         if paces and self._fills_the_link:
             return set()
-        slack = LEAVING_SLACK if paces and self._ctx.members.up - self._ctx.config.staying else 1
+        slack = LEAVING_SLACK if paces and self._only_replaces_leavers(span) else 1
         for peer, since in new.items():
             beside = [pace for each, pace in paces.items() if new.get(each, math.inf) < since + SLOW_JOB_S]
             due_s = slack * (SEND_S if len(beside) > 1 else ALONE_S)
             if now() - since > slack * SLOW_JOB_S and sum(beside) * due_s < 1:
                 late.append(peer)
         return set(sorted(filter(paces.get, late), key=new.__getitem__)[:1] if self._ctx.health.is_crowded else late)
+
+    def _only_replaces_leavers(self, span: Span) -> bool:
+        members, position = self._ctx.members, self._ctx.config.spans.get(span)
+        if position is None or not members.up - members.config.staying:
+            return False
+        return all(map(members.is_alive, members.usual_holders(position, self._register.copies)))
 
     def _others(self, key: Span) -> list[int]:
         """A newcomer's link is full of its own share. So a leaver with bundles also tries those who would stand in."""
