@@ -817,7 +817,7 @@ A model that wrote none of these read them, except for the last three rows. It f
 | Test or checker | Change | As strict? |
 |---|---|---|
 | `check/members.py` | Leaves out of a majority of members the earlier observers that have not voted since, and a wide machine's surplus newcomers. The old rule demanded [a bug](bugs/dead-wide-machine-cannot-be-retired.md) | **No.** It restates the product's rule, so a fault of that rule passes. No planted bug covers it |
-| `host/test_group_commit.py` | Both tests hooked `syncfs`, which is gone. They hook each file's `fsync` | **No.** A group now takes a thread for each file during its sync, up to 4,096 |
+| `host/test_group_commit.py` | Both tests hooked `syncfs`, which is gone. They hook each file's `fsync` | **No.** A group now takes a thread for each file during its sync. A further test holds that to its limit, which is up to 4,096 |
 | `peer/test_records.py`, the very slow function | It demanded that slow records are listed without a repeat, and now demands a repeat before each listing | Stricter on listing. It has no bound on the repeats |
 | `check/winner.py` | After a fault, the mean must be that of some of the batches. The winner must be archived despite one lost disk | Stricter. It has not run on random seeds |
 | `results/test_backup.py` | It demanded that a large backup is checked in turns, and now that all damage is found at once | Stricter |
@@ -827,7 +827,7 @@ A model that wrote none of these read them, except for the last three rows. It f
 | The drill of members that join and leave; `test_requeues_keep_the_training` | They run on an idle machine, with the same assertions and a real disk | They no longer meet load. See below |
 | The core that is twenty times as slow | One seed had to need no `recover`. Of 24 seeds, 4 fail on 0.6.0 and 1 fails now, which is that one. It is now a known issue, and an ordinary test allows 2 of 12 | **No** for that seed; it sees twelve |
 | `peer/test_quiet.py`, the wide island | Its least count of pushes failed on 2 of 6 seeds, before the fixes and after. That bound now applies to a search that climbs, which has 8 to 10 for the 0.1. The upper bounds apply to both | The same bounds, on one more case |
-| `peer/test_two_results.py` | Its bare client gets a `run_id` | Yes |
+| `peer/test_two_results.py`, `agreement/founding.py` | A bare client gets a `run_id`, and a stand-in for the context a whole run file | Yes |
 
 **Why the drill's leaver missed its 6 s.** It failed again on a machine with a load of 50 on 8 cores, and its logs were kept. The scenario cuts the power of one of the leaver's heirs 2 s after the notice. On an idle machine the leaver has gone by then.
 Here the epoch alone took 1.2 s, so the leaver still needed that heir. The ring took 6.6 s to call it down, since timeouts grow with the load. That is the known issue of notice on overloaded cores, and it is not fixed.

@@ -20,4 +20,4 @@ With the second Python and the known issues that is over 11 hours, or about 85 m
 **Cost.** A small machine's CI no longer sees a break of the large tests, nor most faults that show only on the second Python. `.ci/run` says so when it begins, and runs everything with 24 cores or more.
 So `make test-large` is due on a large machine after any change to `peer/`.
 
-**The question for a machine of 32 cores:** do the tests in `tests/large.txt` pass on the present peers?
+**The question for a machine of 32 cores:** do the tests in `tests/large.txt` pass on the present peers? They took four and a half minutes there. The first run found [stand-ins that filled a wave's links](bugs/narrow-new-holder-gets-no-stand-in.md), and all 182 pass with that mended.
