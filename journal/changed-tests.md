@@ -812,7 +812,7 @@ Now the page refreshes by itself only once, the test waits for that, and it sets
 
 ## After 0.6.0
 
-A model that wrote none of these read them, except for the last three rows. It found three looser than before.
+A model that wrote none of these read them, except for the last four rows. It found three looser than before.
 
 | Test or checker | Change | As strict? |
 |---|---|---|
@@ -827,6 +827,7 @@ A model that wrote none of these read them, except for the last three rows. It f
 | The drill of members that join and leave; `test_requeues_keep_the_training` | They run on an idle machine, with the same assertions and a real disk | They no longer meet load. See below |
 | The core that is twenty times as slow | One seed had to need no `recover`. Of 24 seeds, 4 fail on 0.6.0 and 1 fails now, which is that one. It is now a known issue, and an ordinary test allows 2 of 12 | **No** for that seed; it sees twelve |
 | `peer/test_quiet.py`, the wide island | Its least count of pushes failed on 2 of 6 seeds, before the fixes and after. That bound now applies to a search that climbs, which has 8 to 10 for the 0.1. The upper bounds apply to both | The same bounds, on one more case |
+| `host/test_working_folder.py`, the shared folder | Its stand-in for another machine claims byte 1, since byte 0 is now the writers' lock. No machine ever claimed byte 0 | Yes |
 | `peer/test_two_results.py`, `agreement/founding.py` | A bare client gets a `run_id`, and a stand-in for the context a whole run file | Yes |
 
 **Why the drill's leaver missed its 6 s.** It failed again on a machine with a load of 50 on 8 cores, and its logs were kept. The scenario cuts the power of one of the leaver's heirs 2 s after the notice. On an idle machine the leaver has gone by then.

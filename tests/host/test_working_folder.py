@@ -97,7 +97,7 @@ async def test_machines_that_share_the_folder_refuse_a_problem_with_scratch_file
     )
     with a_pool(home) as pool, open(home / ".evoring-machines", "a+") as claims:
         assert await outcome(pool, code := "Path('x').write_text('5'), Path('x').read_text()") == 5
-        fcntl.lockf(claims, fcntl.LOCK_SH, 1)
+        fcntl.lockf(claims, fcntl.LOCK_SH, 1, 1)
         assert "writes x in a folder that other machines" in await outcome(pool, code)
         assert await outcome(pool, "7") == 7
 
