@@ -242,6 +242,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [One burst of other traffic passed for a slow link](one-burst-passes-for-a-slow-link.md)
+- [A score that a shared file had spoilt was kept if its repeat had read changed data](spoilt-score-is-kept-if-its-repeat-is-unsure.md)
 - [A catalogue that half of the peers lacked stayed so, and a loss was counted late](split-catalogue-stays-split.md)
 - [The points of a batch shared an object that the function changed](batch-shares-objects.md)
 - [A cached lucky draw passed for a measured winner](cached-draw-passes-for-a-winner.md)

@@ -129,12 +129,12 @@ class Check:
         if not self._clashes.is_due(seconds, seconds < AFFORDABLE_S or self._is_first_start):
             return False
         again = await worker.repeat(sample, self.reproduction.scale)  # without the turn, as others must run meanwhile
-        if isinstance(again, Failed) or again.agrees or is_torn(again.inputs) or not self.trusts(again.inputs):
+        if isinstance(again, Failed) or again.agrees:
             return False
         scores = sample[0].fitness, again.record.fitness
         if is_close(*scores, clashes.LEEWAY * self._problem.tolerance, self.reproduction.scale):
             return False
-        if self._clashes.note_miss():
+        if self.trusts(again.inputs) and not is_torn(again.inputs) and self._clashes.note_miss():
             async with self.state.turn:
                 self.state.keep(msgspec.structs.replace(self.state.samples, best=[]))
                 await self.state.refuse(clashes.finding(files, *scores), clashes.ADVICE)
