@@ -131,6 +131,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Leads](leads.md) | What came of the faults that were seen only once, or only read |
 | | [Scenarios that could not fail](harder-scenarios.md) | Wide peers, long evaluations, finite spaces and wrong machines, and what they found |
 | | [The simulator](simulator.md), [its links](simulated-links.md) | Our own event loop; CUBIC's window, calibrated against real sockets |
+| | [Fresh seeds after the fixes for narrow links](seeds-after-the-link-fixes.md) | 28 of 778 fail on uneven machines and poor links; all are open |
 | | [CI on eight cores](ci-on-eight-cores.md) | Simulations take what the other tests leave; the dearest need a large machine |
 | | [The checker](checker.md) | Excusing no more than the promises do |
 | | [Proving the loss of a zone](falcon.md) | Zones come from the scenario, and excuse nothing; `falcon`'s figures |

@@ -3,6 +3,8 @@
 All campaigns are simulated. One of a few hundred seeds often passes with a failure rate of 1 in 1,000, and so shows little. Any change to a peer shifts the timing, so replay a seed
 on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--elastic` for changing members.
 
+[A later campaign](seeds-after-the-link-fixes.md) has uneven machines and poor links.
+
 ## The latest campaigns
 
 Of 5,586 fresh seeds, 34 failed. One of them lost an acknowledged entry, and that bug is fixed. Nine are open. The checker finds no lost result in those.
