@@ -21,3 +21,7 @@ With the second Python and the known issues that is over 11 hours, or about 85 m
 So `make test-large` is due on a large machine after any change to `peer/`.
 
 **The question for a machine of 32 cores:** do the tests in `tests/large.txt` pass on the present peers? They took four and a half minutes there. The first run found [stand-ins that filled a wave's links](bugs/narrow-new-holder-gets-no-stand-in.md), and all 182 pass with that mended.
+
+**A second question:** do the other simulated tests, and the simulated known issues, hold with that mend? They take three core-hours. They do. One test there needs the libraries installed, which they were not on that machine, and it passes where they are.
+
+**Result.** `.ci/run` took 61 minutes on 8 cores, beside some other work. The real tests took 28 of them, and the simulations ended after 56.
