@@ -832,3 +832,23 @@ A model that wrote none of these read them, except for the last four rows. It fo
 
 **Why the drill's leaver missed its 6 s.** It failed again on a machine with a load of 50 on 8 cores, and its logs were kept. The scenario cuts the power of one of the leaver's heirs 2 s after the notice. On an idle machine the leaver has gone by then.
 Here the epoch alone took 1.2 s, so the leaver still needed that heir. The ring took 6.6 s to call it down, since timeouts grow with the load. That is the known issue of notice on overloaded cores, and it is not fixed.
+
+### Tests of 0.6.0 that have new names
+
+| Was | Is | As strict? |
+|---|---|---|
+| `test_a_failed_shared_sync_is_not_made_good_by_the_next` | `test_a_failed_sync_in_a_group_is_not_made_good_by_the_next` | Yes. Its two cases failed calls that are gone, and one case now fails `fsync` itself |
+| `test_any_number_of_bundles_take_two_syncs_and_one_thread` | `test_any_number_of_bundles_take_two_syncs_and_wait_on_one_thread` | **No.** It allows three threads while bundles wait, and one `fsync` for each file in two rounds |
+| `test_a_large_one_finds_all_silent_damage_in_turns` | `test_a_large_one_finds_all_silent_damage_at_once` | Stricter |
+| `test_a_very_slow_function_is_repeated_only_for_the_finish` | `test_a_very_slow_functions_record_is_listed_only_after_its_repeat` | Stricter on listing, as the old one demanded the bug. **It lacks the bound of three repeats,** and has one peer in place of three |
+
+### Guarantees that are weaker than in 0.6.0
+
+These words describe what the fixes left. They are no fixes, and each stands for an open fault.
+
+| Words | What is weaker |
+|---|---|
+| The count of lost entries "takes up to 4 s more on a full core, and 10 s more at the finish" | 0.6.0 promised about 12 s everywhere |
+| A slow peer's "word is as late as it is slow" | Until it arrives, a list can call a rank exact that is not. That is [the rest of a bug](bugs/slow-peers-results-leave-lists-exact.md) |
+| A peer counts as `unreachable` when it "has just begun to restore its results" | A list may name a live peer as unreachable |
+| Observers "stay out of the count until they vote" | It goes with the looser rule in `check/members.py` above |
